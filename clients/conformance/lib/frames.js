@@ -46,6 +46,7 @@ export const STATUS = {
   session_ended: 3,
   unavailable: 16,
   not_found: 17,
+  overloaded: 19,
   malformed: 22,
   unauthenticated: 24,
   forbidden: 25,

@@ -8,16 +8,31 @@ import { waitUntil } from "./wait.js";
 
 /** A server whose frames the test chooses. */
 export class ScriptedGateway {
-  server = new WebSocketServer({ host: "127.0.0.1", port: 0, path: "/v2/websocket" });
+  /** How long the response to an upgrade takes. */
+  upgradeDelayMillis = 0;
+  server;
   url = "";
   /** @type {Frame[]} The frames that the test has not taken yet. */
   frames = [];
   /** @type {import("ws").WebSocket | undefined} The latest connection. */
   socket;
 
+  /** @param {string} host */
+  constructor(host) {
+    this.server = new WebSocketServer({
+      host,
+      port: 0,
+      path: "/v2/websocket",
+      verifyClient: (_, accept) =>
+        this.upgradeDelayMillis === 0
+          ? accept(true)
+          : setTimeout(accept, this.upgradeDelayMillis, true).unref(),
+    });
+  }
+
   /** @param {import("node:test").TestContext} context */
-  static async start(context) {
-    const gateway = new ScriptedGateway();
+  static async start(context, host = "127.0.0.1") {
+    const gateway = new ScriptedGateway(host);
     gateway.server.on("connection", (socket) => {
       gateway.socket = socket;
       socket.on("error", () => {});
@@ -27,7 +42,7 @@ export class ScriptedGateway {
       });
     });
     await once(gateway.server, "listening");
-    gateway.url = `http://127.0.0.1:${Object(gateway.server.address()).port}`;
+    gateway.url = `http://${host}:${Object(gateway.server.address()).port}`;
     context.after(() => gateway.stop());
     return gateway;
   }

@@ -489,6 +489,21 @@ for (const adapter of ADAPTERS) {
       await finishLoads(context, [load]);
     });
 
+    test("gets long events on a link of 64 kbit/s", async (context) => {
+      const player = createName(adapter.name);
+      const inbox = `inbox/${player}`;
+      const sender = startClient(context, adapter);
+      for (let index = 0; index < 4; index++) {
+        assert.equal((await sender.call(inbox, "send", randomBytes(15_000))).status, "ok");
+      }
+      const link = await Link.start(context, healthyUrl);
+      link.bytesPerSecond = 8_000;
+      const options = { player, urls: [link.url], discoversGateways: false };
+      const client = startClient(context, adapter, options);
+      client.subscribe(inbox, "oldest");
+      await waitUntil(() => client.countEvents("event") === 4);
+    });
+
     test("applies no input twice or late that a link has held", async (context) => {
       const link = await Link.start(context, healthyUrl);
       const urls = [link.url, cluster.getGatewayUrl(1)];

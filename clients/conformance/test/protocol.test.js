@@ -517,6 +517,72 @@ addRule(
   },
 );
 
+addRule("holds the inputs of further actors until a channel is idle", async (fixture) => {
+  const { first, client } = fixture;
+  await beginInputs(fixture, ["unconfirmed"]);
+  for (const channel of [2, 3, 4]) {
+    void client.sendInput(`match/${channel}`, "move");
+    await first.expectFrame({ type: "BEGIN", channel });
+  }
+  const expired = client.sendInput("match/5", "move", "", { lifetimeMillis: 50 });
+  void client.sendInput("match/6", "move", "held");
+  void client.sendInput("match/7", "move");
+  assert.equal((await expired).status, "expired");
+  await first.expectNoFrame();
+
+  first.send({ type: "OUTCOME", channel: 1, sequence: 1 });
+  await first.expectFrame({ type: "CLOSE", channel: 1 });
+  await first.expectFrame({ type: "BEGIN", channel: 6, actor: "match/6" });
+  first.send({ type: "SESSION", channel: 6, session: "one" });
+  await first.expectFrame({ type: "INPUT", channel: 6, body: "held" });
+  await first.expectNoFrame();
+});
+
+addRule("closes the socket of each upgrade that is refused", async ({ first, second }) => {
+  const sockets = new Set();
+  let attemptCount = 0;
+  for (const { server } of [first, second]) {
+    server.handleUpgrade = (_, socket) => {
+      attemptCount++;
+      sockets.add(socket);
+      socket.on("error", () => {});
+      socket.on("end", () => socket.destroy()).on("close", () => sockets.delete(socket));
+      socket.resume().write("HTTP/1.1 503 Service Unavailable\r\nContent-Length: 4\r\n\r\ndown");
+    };
+  }
+  await waitUntil(() => attemptCount >= 10);
+  await waitUntil(() => sockets.size <= 2);
+});
+
+addRule("holds no input while watches have all channels", async ({ first, client }) => {
+  await first.accept();
+  for (const channel of [1, 2, 3, 4]) {
+    client.watch(`match/${channel}`);
+    await first.expectFrame({ type: "WATCH", channel });
+  }
+  const outcome = client.sendInput(ACTOR, "move");
+  await first.expectFrame({ type: "BEGIN", channel: 5 });
+  first.send({ type: "CLOSED", channel: 5, status: STATUS.overloaded, first_unapplied: 1 });
+  assert.equal((await outcome).status, "overloaded");
+});
+
+addRule("connects although each socket takes 4 s to open", async ({ first, second }) => {
+  first.upgradeDelayMillis = second.upgradeDelayMillis = 4_000;
+  await waitUntil(() => [...first.frames, ...second.frames].some(({ type }) => type === "HELLO"));
+});
+
+// If each failure extended the timeout, the unanswered request would outlast the test's 60 s.
+addRule(
+  "asks for a token again after the plain timeout, however long it has been offline",
+  async ({ first, second }) => {
+    await waitUntil(() => first.frames.length + second.frames.length > 0);
+  },
+  () => ({
+    ...supplyTokens(...Array(12).fill("-"), undefined, "valid"),
+    requestTimeoutMillis: 5_000,
+  }),
+);
+
 addRule(
   "renews its token, and asks again after a failure or the same token",
   async ({ first, client }) => {

@@ -2,9 +2,10 @@
 
 #include <openssl/x509v3.h>
 
-#include <boost/asio/connect.hpp>
+#include <algorithm>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/ssl.hpp>
 #include <boost/beast/websocket/stream.hpp>
@@ -13,6 +14,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <deque>
+#include <list>
 #include <random>
 #include <type_traits>
 #include <utility>
@@ -50,13 +52,19 @@ using TlsStream = asio::ssl::stream<Tcp::socket>;
 /// Queued frames are joined up to this size, which every gateway accepts in one message.
 constexpr std::size_t kMaxJoinedSize = 16 << 10;
 
+/// The time after which the next address of a host name is tried too.
+constexpr std::chrono::milliseconds kAttemptDelay{250};
+
 /// The state of one WebSocket, which its pending handlers keep alive.
 template <typename Transport>
 class Connection : public std::enable_shared_from_this<Connection<Transport>> {
  public:
   template <typename... Arguments>
   Connection(Endpoint endpoint, asio::io_context& context, Arguments&... arguments)
-      : endpoint_(std::move(endpoint)), resolver_(context), stream_(context, arguments...) {
+      : endpoint_(std::move(endpoint)),
+        resolver_(context),
+        attempt_timer_(context),
+        stream_(context, arguments...) {
     stream_.binary(true);
     stream_.auto_fragment(false);
     stream_.read_message_max(internal::kMaxBodySize);
@@ -83,6 +91,7 @@ class Connection : public std::enable_shared_from_this<Connection<Transport>> {
   void Abort() {
     has_ended_ = true;
     resolver_.cancel();
+    EndAttempts();
     Error ignored;
     GetTcpSocket().close(ignored);
   }
@@ -131,13 +140,58 @@ class Connection : public std::enable_shared_from_this<Connection<Transport>> {
   }
 
   void ConnectTo(const Tcp::resolver::results_type& addresses) {
-    asio::async_connect(
-        GetTcpSocket(), addresses,
-        [self = this->shared_from_this()](Error error, const Tcp::endpoint& /*to*/) {
-          if (self->CheckStep("the connection", error)) {
-            self->StartTransport();
-          }
+    addresses_.assign(addresses.begin(), addresses.end());
+    // The second attempt uses the other IP version, because all addresses of one may fail.
+    const auto other =
+        std::find_if(addresses_.begin(), addresses_.end(), [this](const Tcp::endpoint& address) {
+          return address.protocol() != addresses_.front().protocol();
         });
+    if (other != addresses_.end()) {
+      std::rotate(addresses_.begin() + 1, other, other + 1);
+    }
+    StartAttempt();
+  }
+
+  /// Tries the next address, beside the attempts that are pending (RFC 8305, section 5).
+  void StartAttempt() {
+    if (addresses_.empty()) {
+      return;
+    }
+    const auto attempt = attempts_.emplace(attempts_.end(), resolver_.get_executor());
+    attempt->async_connect(addresses_.front(),
+                           [self = this->shared_from_this(), attempt](Error error) {
+                             if (!self->are_attempts_over_) {
+                               self->HandleAttempt(attempt, error);
+                             }
+                           });
+    addresses_.pop_front();
+    attempt_timer_.expires_after(kAttemptDelay);
+    attempt_timer_.async_wait([self = this->shared_from_this()](Error error) {
+      if (!error) {
+        self->StartAttempt();
+      }
+    });
+  }
+
+  void HandleAttempt(std::list<Tcp::socket>::iterator attempt, Error error) {
+    if (!error) {
+      GetTcpSocket() = std::move(*attempt);
+      EndAttempts();
+      StartTransport();
+      return;
+    }
+    attempts_.erase(attempt);
+    StartAttempt();
+    if (attempts_.empty()) {
+      CheckStep("the connection", error);
+    }
+  }
+
+  void EndAttempts() {
+    are_attempts_over_ = true;
+    addresses_.clear();
+    attempts_.clear();
+    attempt_timer_.cancel();
   }
 
   void StartTransport() {
@@ -220,6 +274,10 @@ class Connection : public std::enable_shared_from_this<Connection<Transport>> {
 
   Endpoint endpoint_;
   Tcp::resolver resolver_;
+  /// The addresses that have not been tried, and the pending attempts.
+  std::deque<Tcp::endpoint> addresses_;
+  std::list<Tcp::socket> attempts_;
+  asio::steady_timer attempt_timer_;
   websocket::stream<Transport, /*deflateSupported=*/false> stream_;
   boost::beast::flat_buffer input_;
   /// The first message is being written.
@@ -227,6 +285,7 @@ class Connection : public std::enable_shared_from_this<Connection<Transport>> {
   std::deque<SocketEvent> events_;
   std::size_t queued_size_ = 0;
   bool is_named_ = false;
+  bool are_attempts_over_ = false;
   bool has_ended_ = false;
 };
 

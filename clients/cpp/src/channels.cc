@@ -14,7 +14,12 @@ constexpr std::size_t kMaxCursorSize = 32;
 }  // namespace
 
 std::uint64_t Channels::AllocateNumber() {
-  while (receivers_by_number_.size() + input_channels_by_number_.size() >=
+  TryFreeSlot();
+  return next_number_++;
+}
+
+bool Channels::TryFreeSlot() {
+  while (receivers_by_number_.size() + input_channels_by_number_.size() - held_numbers_.size() >=
          limits_.max_channel_count) {
     const auto oldest =
         std::min_element(input_channels_by_number_.begin(), input_channels_by_number_.end(),
@@ -23,15 +28,29 @@ std::uint64_t Channels::AllocateNumber() {
                                   std::pair(!right.second.IsIdle(), right.second.GetUseIndex());
                          });
     if (oldest == input_channels_by_number_.end() || !oldest->second.IsIdle()) {
-      break;
+      return false;
     }
     if (!oldest->second.IsClosed()) {
       SendFrame(EncodeClose(oldest->first));
     }
     input_numbers_by_actor_.erase(oldest->second.GetActor());
+    held_numbers_.erase(oldest->first);
     input_channels_by_number_.erase(oldest);
   }
-  return next_number_++;
+  return true;
+}
+
+/// If receivers have all slots, none becomes idle, so the gateway gets the channel to refuse.
+void Channels::AdmitHeldChannels() {
+  while (!held_numbers_.empty() &&
+         (TryFreeSlot() || held_numbers_.size() == input_channels_by_number_.size())) {
+    // Freeing a slot also drops the held channels whose inputs have expired.
+    if (!held_numbers_.empty()) {
+      const std::uint64_t oldest = *held_numbers_.begin();
+      held_numbers_.erase(oldest);
+      FlushInputs(oldest, input_channels_by_number_.find(oldest)->second);
+    }
+  }
 }
 
 void Channels::AddWatch(std::uint64_t number, std::string actor, WatchListener listener) {
@@ -72,14 +91,16 @@ void Channels::AddInput(const std::string& actor, Input input) {
     input.on_outcome(*refusal);
     return;
   }
-  const auto entry = input_numbers_by_actor_.find(actor);
-  const std::uint64_t number =
-      entry == input_numbers_by_actor_.end() ? AllocateNumber() : entry->second;
-  input_numbers_by_actor_[actor] = number;
+  const auto [entry, is_new] = input_numbers_by_actor_.try_emplace(actor, next_number_);
+  const std::uint64_t number = entry->second;
+  if (is_new) {
+    held_numbers_.insert(next_number_++);
+  }
   InputChannel& channel =
       input_channels_by_number_.try_emplace(number, number, actor, window_).first->second;
   channel.AddInput(std::move(input), use_count_++);
-  FlushInputs(channel);
+  FlushInputs(number, channel);
+  AdmitHeldChannels();
 }
 
 void Channels::Resume(Socket& socket, const Limits& limits) {
@@ -89,7 +110,7 @@ void Channels::Resume(Socket& socket, const Limits& limits) {
     SendFrame(receiver->EncodeOpen(number));
   }
   for (auto& [number, channel] : input_channels_by_number_) {
-    FlushInputs(channel);
+    FlushInputs(number, channel);
   }
 }
 
@@ -109,7 +130,8 @@ bool Channels::HandleFrame(const GatewayFrame& frame) {
     if (!inputs->second.HandleFrame(frame)) {
       return false;
     }
-    FlushInputs(inputs->second);
+    FlushInputs(inputs->first, inputs->second);
+    AdmitHeldChannels();
     return true;
   }
   if (frame.type == FrameType::kClosed) {
@@ -132,6 +154,7 @@ void Channels::RefuseExpired(std::int64_t now_millis) {
   for (auto& [number, channel] : input_channels_by_number_) {
     channel.RefuseExpired(now_millis);
   }
+  AdmitHeldChannels();
 }
 
 void Channels::Stop(const Outcome& refusal) {
@@ -150,6 +173,7 @@ void Channels::Stop(const Outcome& refusal) {
   receivers_by_number_.clear();
   input_numbers_by_actor_.clear();
   input_channels_by_number_.clear();
+  held_numbers_.clear();
 }
 
 std::optional<Outcome> Channels::CheckActor(const std::string& actor) const {
@@ -189,8 +213,8 @@ std::unique_ptr<ReceiverChannel> Channels::TakeReceiver(std::uint64_t number) {
   return std::move(node.mapped());
 }
 
-void Channels::FlushInputs(InputChannel& channel) {
-  if (socket_ != nullptr) {
+void Channels::FlushInputs(std::uint64_t number, InputChannel& channel) {
+  if (socket_ != nullptr && held_numbers_.count(number) == 0) {
     channel.FlushInputs(*socket_, std::min(limits_.max_body_size, limits_.window_size));
   }
 }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "frames.h"
@@ -16,7 +17,7 @@ namespace kinetra::internal {
 /// A client's watches, subscriptions and numbered inputs, which outlive its connections.
 class Channels {
  public:
-  /// At the gateway's limit, this closes the idle input channel that was used least recently.
+  /// Returns the number of a new receiver, and frees a slot for it.
   std::uint64_t AllocateNumber();
 
   void AddWatch(std::uint64_t number, std::string actor, WatchListener listener);
@@ -42,15 +43,20 @@ class Channels {
  private:
   std::optional<Outcome> CheckActor(const std::string& actor) const;
   std::optional<Outcome> CheckInput(const std::string& actor, const Input& input) const;
+  /// At the gateway's limit, this closes the idle input channel that was used least recently.
+  bool TryFreeSlot();
+  void AdmitHeldChannels();
   void OpenReceiver(std::uint64_t number, std::unique_ptr<ReceiverChannel> receiver);
   std::unique_ptr<ReceiverChannel> TakeReceiver(std::uint64_t number);
-  void FlushInputs(InputChannel& channel);
+  void FlushInputs(std::uint64_t number, InputChannel& channel);
   void SendFrame(std::string frame);
 
   std::map<std::uint64_t, std::unique_ptr<ReceiverChannel>> receivers_by_number_;
   std::map<std::string, WatchChannel*> watches_by_actor_;
   std::map<std::uint64_t, InputChannel> input_channels_by_number_;
   std::map<std::string, std::uint64_t> input_numbers_by_actor_;
+  /// The input channels that wait for a slot at the gateway.
+  std::set<std::uint64_t> held_numbers_;
   /// Set while a gateway reads frames.
   Socket* socket_ = nullptr;
   Limits limits_;

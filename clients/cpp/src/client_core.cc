@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <limits>
 #include <utility>
 
@@ -17,6 +18,14 @@ constexpr std::int64_t kMinRenewalDelayMillis = 250;
 constexpr std::int64_t kMaxRenewalDelayMillis = 30'000;
 constexpr std::int64_t kPingsPerSilenceTimeout = 3;
 constexpr std::int64_t kNoDeadline = std::numeric_limits<std::int64_t>::max();
+/// A token's and a connection's timeout grow to this multiple, so that a slow one succeeds at last.
+constexpr std::int64_t kMaxTimeoutFactor = 4;
+/// A connection's timeout grows once each gateway has timed out, or this many have.
+constexpr std::int64_t kMaxRoundLength = 4;
+
+std::int64_t ExtendTimeout(std::chrono::milliseconds timeout, std::int64_t step_count) {
+  return timeout.count() * std::min(1 + step_count, kMaxTimeoutFactor);
+}
 
 std::string CreateStream(Platform& platform) {
   const auto bytes = platform.CreateRandomBytes();
@@ -107,6 +116,7 @@ void ClientCore::Poll() {
   requests_.ApplyTimeouts(now_millis);
   channels_.RefuseExpired(now_millis);
   if (socket_ && state_ != State::kStopping && silence_millis_ > GetSilenceTimeoutMillis()) {
+    connect_timeout_count_ += limits_ ? 0 : 1;
     HandleClose("the gateway is silent");
   }
   PollToken();
@@ -116,8 +126,10 @@ void ClientCore::Poll() {
 }
 
 std::int64_t ClientCore::GetSilenceTimeoutMillis() const {
+  const std::int64_t round_length =
+      std::min(static_cast<std::int64_t>(gateways_.GetCount()), kMaxRoundLength);
   return limits_ ? kPingsPerSilenceTimeout * static_cast<std::int64_t>(limits_->ping_millis)
-                 : static_cast<std::int64_t>(options_.connect_timeout.count());
+                 : ExtendTimeout(options_.connect_timeout, connect_timeout_count_ / round_length);
 }
 
 bool ClientCore::TryHandleEvent() {
@@ -222,6 +234,7 @@ void ClientCore::HandlePing(std::uint64_t ping_id, const Limits& limits) {
   socket_->SendMessageBytes(EncodePong(ping_id, now_millis));
   if (state_ == State::kConnecting) {
     failure_count_ = 0;
+    connect_timeout_count_ = 0;
     channels_.Resume(*socket_, limits);
     requests_.Resume(*socket_, limits.max_body_size, now_millis);
     SetState(State::kReady, kNoDeadline);
@@ -254,6 +267,7 @@ void ClientCore::HandleDeadline() {
     SetState(State::kAwaitingToken, kNoDeadline);
     RequestToken();
   } else if (state_ == State::kAwaitingToken) {
+    token_timeout_count_++;
     HandleTokenFailure("the request for a token timed out");
   } else if (state_ == State::kReady) {
     RequestToken();
@@ -262,10 +276,9 @@ void ClientCore::HandleDeadline() {
   }
 }
 
-/// The timeout grows with each failure, so that a slow token service succeeds at last.
 void ClientCore::RequestToken() {
   deadline_millis_ =
-      platform_.GetMillis() + options_.request_timeout.count() * (1 + failure_count_);
+      platform_.GetMillis() + ExtendTimeout(options_.request_timeout, token_timeout_count_);
   token_request_ = std::make_shared<TokenRequest>();
   options_.fetch_token([request = token_request_](std::optional<std::string> token) {
     request->SetAnswer(std::move(token));
@@ -279,6 +292,7 @@ void ClientCore::PollToken() {
   const std::optional<std::string> token = std::exchange(token_request_, nullptr)->GetToken();
   if (token && state_ == State::kAwaitingToken) {
     token_ = *token;
+    token_timeout_count_ = 0;
     silence_millis_ = 0;
     socket_ = platform_.OpenSocket(gateways_.GetCurrent());
     SetState(State::kConnecting, kNoDeadline);

@@ -92,6 +92,10 @@ class ClientCore {
   std::uint64_t epoch_ = 0;
   std::uint64_t ticket_ = 0;
   std::int64_t failure_count_ = 0;
+  /// The connections that have timed out since the last one was ready.
+  std::int64_t connect_timeout_count_ = 0;
+  /// The requests for a token that have timed out in a row.
+  std::int64_t token_timeout_count_ = 0;
   std::int64_t renewal_delay_millis_ = 0;
   std::int64_t silence_millis_ = 0;
   std::int64_t last_poll_millis_ = 0;

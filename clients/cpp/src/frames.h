@@ -62,11 +62,11 @@ bool IsChannelFrame(FrameType type);
 
 enum class GoodbyeAction : std::uint8_t { kStop, kReconnect, kReconnectWithNewToken };
 
-/// The numbers of a WELCOME. Before one, the window is a gateway's default.
+/// The numbers of a WELCOME. Before one, the channels and the window have a gateway's defaults.
 struct Limits {
   std::uint64_t ping_millis = 0;
   std::uint64_t max_body_size = kMaxUint;
-  std::uint64_t max_channel_count = kMaxUint;
+  std::uint64_t max_channel_count = 256;
   std::uint64_t window_count = 1'024;
   std::uint64_t window_size = 256 << 10;
 };

@@ -2,14 +2,16 @@
 using System;
 using System.Collections.Concurrent;
 using System.IO;
+using System.Net;
 using System.Net.WebSockets;
 using System.Threading;
 using System.Threading.Tasks;
+using Kinetra.Core;
 using Kinetra.Protocol;
 
 namespace Kinetra
 {
-    /// <summary>An <see cref="ISocket"/> on <see cref="ClientWebSocket"/>, whose I/O runs on the thread pool.</summary>
+    /// <summary>An <see cref="ISocket"/> on <see cref="WebSocket"/>, whose I/O runs on the thread pool.</summary>
     [System.Diagnostics.CodeAnalysis.SuppressMessage("Design", "CA1001", Justification = "No field holds a handle.")]
     public sealed class ClientWebSocketAdapter : ISocket
     {
@@ -27,7 +29,10 @@ namespace Kinetra
 
         /// <summary>Begins to connect.</summary>
         /// <param name="url">A <c>ws:</c> or <c>wss:</c> URL.</param>
-        /// <param name="configure">Sets a proxy or the validation of certificates, on the thread pool.</param>
+        /// <param name="configure">
+        /// Sets a proxy or the validation of certificates, on the thread pool. With it, or with a system proxy,
+        /// <see cref="ClientWebSocket"/> connects, which tries a host's addresses one at a time.
+        /// </param>
         public ClientWebSocketAdapter(Uri url, Action<ClientWebSocketOptions>? configure = null) =>
             _completion = Task.Run(() => RunAsync(url, configure));
 
@@ -64,10 +69,9 @@ namespace Kinetra
             string cause;
             try
             {
-                using var socket = new ClientWebSocket();
-                socket.Options.KeepAliveInterval = TimeSpan.Zero;
-                configure?.Invoke(socket.Options);
-                await socket.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false);
+                using WebSocket socket = configure == null && !HasProxy(url)
+                    ? await WebSocketConnector.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false)
+                    : await ConnectWithOptionsAsync(url, configure).ConfigureAwait(false);
                 _events.Enqueue((SocketEvent.Opened, default));
                 _ = SendMessagesAsync(socket);
                 cause = await ReceiveMessagesAsync(socket).ConfigureAwait(false);
@@ -81,7 +85,24 @@ namespace Kinetra
             _events.Enqueue((SocketEvent.Closed, System.Text.Encoding.UTF8.GetBytes(cause)));
         }
 
-        private async Task SendMessagesAsync(ClientWebSocket socket)
+        private static bool HasProxy(Uri url)
+        {
+            Uri target = new UriBuilder(url) { Scheme = url.Scheme == "wss" ? "https" : "http", Port = url.Port }.Uri;
+            IWebProxy? proxy = WebRequest.DefaultWebProxy;
+            return proxy != null && !proxy.IsBypassed(target) && proxy.GetProxy(target) is Uri address && address != target;
+        }
+
+        private async Task<WebSocket> ConnectWithOptionsAsync(Uri url, Action<ClientWebSocketOptions>? configure)
+        {
+            var socket = new ClientWebSocket();
+            _cancellation.Token.Register(socket.Dispose);
+            socket.Options.KeepAliveInterval = TimeSpan.Zero;
+            configure?.Invoke(socket.Options);
+            await socket.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false);
+            return socket;
+        }
+
+        private async Task SendMessagesAsync(WebSocket socket)
         {
             CancellationToken token = _cancellation.Token;
             try
@@ -101,7 +122,7 @@ namespace Kinetra
         }
 
         /// <summary>Returns the cause of the end.</summary>
-        private async Task<string> ReceiveMessagesAsync(ClientWebSocket socket)
+        private async Task<string> ReceiveMessagesAsync(WebSocket socket)
         {
             var buffer = new ArraySegment<byte>(new byte[BufferSize]);
             using var message = new MemoryStream();

@@ -12,7 +12,7 @@ import { WatchChannel } from "./watch-channel.js";
 /** @type {Limits} What applies before the first `WELCOME`. */
 const INITIAL_LIMITS = {
   maxBodySize: Infinity,
-  maxChannelCount: Infinity,
+  maxChannelCount: 256,
   windowCount: 1_024,
   windowSize: 256 * 1_024,
 };
@@ -31,6 +31,8 @@ export class Channels {
   #watchesByActor = new Map();
   /** @type {Map<string, InputChannel>} The least recently used one first. */
   #inputChannelsByActor = new Map();
+  /** @type {Set<InputChannel>} Those that wait for a slot at the gateway, the oldest first. */
+  #heldChannels = new Set();
   #getSuspendedMillis;
 
   /** @param {() => number} getSuspendedMillis That of the core's environment. */
@@ -88,9 +90,12 @@ export class Channels {
       onOutcome(refusal);
       return;
     }
-    const channel =
-      this.#inputChannelsByActor.get(actor) ?? new InputChannel(this.#allocateChannel(), actor);
-    this.#channelsByNumber.set(channel.channel, channel);
+    let channel = this.#inputChannelsByActor.get(actor);
+    if (channel === undefined) {
+      channel = new InputChannel(this.#nextChannel++, actor);
+      this.#channelsByNumber.set(channel.channel, channel);
+      this.#heldChannels.add(channel);
+    }
     this.#inputChannelsByActor.delete(actor);
     this.#inputChannelsByActor.set(actor, channel);
     this.#inputCount++;
@@ -104,6 +109,7 @@ export class Channels {
       },
     });
     this.#flush(channel);
+    this.#admitHeldChannels();
   }
 
   /**
@@ -137,6 +143,7 @@ export class Channels {
     } else if (channel instanceof InputChannel) {
       channel.handleFrame(frame);
       this.#flush(channel);
+      this.#admitHeldChannels();
     } else if (channel !== undefined && frame.type === "CLOSED") {
       this.#removeReceiver(channel);
       channel.listener.onRefused(toRefusal(frame.status, frame.message));
@@ -156,6 +163,7 @@ export class Channels {
   /** @param {number} nowMillis */
   poll(nowMillis) {
     this.#inputChannelsByActor.forEach((channel) => channel.refuseExpired(nowMillis));
+    this.#admitHeldChannels();
   }
 
   /** @param {Refused} refusal The outcome of each channel, and of the inputs that were never sent. */
@@ -171,6 +179,7 @@ export class Channels {
     this.#channelsByNumber.clear();
     this.#watchesByActor.clear();
     this.#inputChannelsByActor.clear();
+    this.#heldChannels.clear();
   }
 
   /** @param {number} bodySize */
@@ -184,23 +193,47 @@ export class Channels {
       : undefined;
   }
 
-  /** At the gateway's limit, this closes the idle input channel that was used least recently. */
   #allocateChannel() {
+    this.#tryFreeSlot();
+    return this.#nextChannel++;
+  }
+
+  get #hasFreeSlot() {
+    return this.#channelsByNumber.size - this.#heldChannels.size < this.#limits.maxChannelCount;
+  }
+
+  /** At the gateway's limit, this closes the idle input channel that was used least recently. */
+  #tryFreeSlot() {
     for (const channel of this.#inputChannelsByActor.values()) {
-      if (this.#channelsByNumber.size < this.#limits.maxChannelCount) {
+      if (this.#hasFreeSlot) {
         break;
       }
       if (channel.isIdle) {
         this.#closeInputChannel(channel);
       }
     }
-    return this.#nextChannel++;
+    return this.#hasFreeSlot;
+  }
+
+  /** If receivers have all slots, none becomes idle, so the gateway gets the channel to refuse. */
+  #admitHeldChannels() {
+    while (
+      this.#heldChannels.size > 0 &&
+      (this.#tryFreeSlot() || this.#heldChannels.size === this.#inputChannelsByActor.size)
+    ) {
+      const [oldest] = this.#heldChannels;
+      if (oldest !== undefined) {
+        this.#heldChannels.delete(oldest);
+        this.#flush(oldest);
+      }
+    }
   }
 
   /** @param {InputChannel} channel */
   #closeInputChannel(channel) {
     this.#channelsByNumber.delete(channel.channel);
     this.#inputChannelsByActor.delete(channel.actor);
+    this.#heldChannels.delete(channel);
     if (channel.state !== "CLOSED") {
       this.#send?.(encodeClose(channel));
     }
@@ -233,7 +266,7 @@ export class Channels {
 
   /** @param {InputChannel} channel */
   #flush(channel) {
-    if (this.#send !== undefined) {
+    if (this.#send !== undefined && !this.#heldChannels.has(channel)) {
       channel.flush(
         this.#send,
         Math.min(this.#limits.maxBodySize, this.#limits.windowSize),

@@ -61,6 +61,18 @@ const MIN_RENEWAL_DELAY_MILLIS = 250;
 const MAX_RENEWAL_DELAY_MILLIS = 30_000;
 const PINGS_PER_SILENCE_TIMEOUT = 3;
 const DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;
+/** A token's and a connection's timeout grow to this multiple, so that a slow one succeeds at last. */
+const MAX_TIMEOUT_FACTOR = 4;
+/** A connection's timeout grows once each gateway has timed out, or this many have. */
+const MAX_ROUND_LENGTH = 4;
+
+/**
+ * @param {number} timeoutMillis
+ * @param {number} stepCount
+ */
+function extendTimeout(timeoutMillis, stepCount) {
+  return timeoutMillis * Math.min(1 + stepCount, MAX_TIMEOUT_FACTOR);
+}
 
 /**
  * The client without I/O, timers or JSON.
@@ -93,6 +105,10 @@ export class ClientCore {
   /** @type {string | undefined} That of the first `WELCOME`. */
   #caller;
   #failureCount = 0;
+  /** The connections that have timed out since the last one was ready. */
+  #connectTimeoutCount = 0;
+  /** The requests for a token that have timed out in a row. */
+  #tokenTimeoutCount = 0;
   #token = "";
   /** The only request for a token whose answer counts. */
   #tokenRequestId = 0;
@@ -141,9 +157,17 @@ export class ClientCore {
 
   get #silenceTimeoutMillis() {
     const { silenceTimeoutMillis } = this.#options;
-    return this.#welcome === undefined
-      ? (silenceTimeoutMillis ?? DEFAULT_SILENCE_TIMEOUT_MILLIS)
-      : Math.max(silenceTimeoutMillis ?? 0, PINGS_PER_SILENCE_TIMEOUT * this.#welcome.pingMillis);
+    if (this.#welcome !== undefined) {
+      return Math.max(
+        silenceTimeoutMillis ?? 0,
+        PINGS_PER_SILENCE_TIMEOUT * this.#welcome.pingMillis,
+      );
+    }
+    const roundLength = Math.min(this.#gateways.length, MAX_ROUND_LENGTH);
+    return extendTimeout(
+      silenceTimeoutMillis ?? DEFAULT_SILENCE_TIMEOUT_MILLIS,
+      Math.floor(this.#connectTimeoutCount / roundLength),
+    );
   }
 
   /** @param {Request} request */
@@ -247,6 +271,7 @@ export class ClientCore {
     this.#requests.poll(nowMillis);
     this.#channels.poll(nowMillis);
     if (this.#hasSocket && !this.#isClosed && this.#silenceMillis > this.#silenceTimeoutMillis) {
+      this.#connectTimeoutCount += this.#welcome === undefined ? 1 : 0;
       this.handleClose("the gateway is silent");
     } else if (nowMillis >= this.#deadlineMillis) {
       this.#handleDeadline();
@@ -263,6 +288,7 @@ export class ClientCore {
     }
     if (this.#state === "AWAITING_TOKEN") {
       this.#token = token;
+      this.#tokenTimeoutCount = 0;
       this.#state = "CONNECTING";
       this.#deadlineMillis = Infinity;
       this.#resetSilence();
@@ -390,6 +416,7 @@ export class ClientCore {
     if (this.#state === "CONNECTING" && this.#welcome !== undefined) {
       this.#state = "READY";
       this.#failureCount = 0;
+      this.#connectTimeoutCount = 0;
       this.#channels.resume(send, this.#welcome);
       this.#requests.resume(send, this.#welcome.maxBodySize, nowMillis);
       this.#environment.onConnectionChange(true);
@@ -427,6 +454,7 @@ export class ClientCore {
         this.#requestToken();
         break;
       case "AWAITING_TOKEN":
+        this.#tokenTimeoutCount++;
         this.handleTokenFailure(this.#tokenRequestId, "the request for a token timed out");
         break;
       case "READY":
@@ -439,9 +467,11 @@ export class ClientCore {
     }
   }
 
-  /** The timeout grows with each failure, so that a slow token service succeeds at last. */
   #requestToken() {
-    const timeoutMillis = this.#options.requestTimeoutMillis * (1 + this.#failureCount);
+    const timeoutMillis = extendTimeout(
+      this.#options.requestTimeoutMillis,
+      this.#tokenTimeoutCount,
+    );
     this.#deadlineMillis = this.#environment.getMillis() + timeoutMillis;
     this.#environment.requestToken(++this.#tokenRequestId);
   }

@@ -9,6 +9,7 @@ namespace Kinetra.Core
     /// <summary>A client's watches, subscriptions and numbered inputs, which outlive its connections.</summary>
     internal sealed class Channels
     {
+        private const int InitialChannelCount = 256;
         private const int InitialWindowCount = 1_024;
         private const int InitialWindowSize = 256 * 1_024;
 
@@ -16,6 +17,9 @@ namespace Kinetra.Core
         private readonly Dictionary<string, WatchChannel> _watchesByActor = new Dictionary<string, WatchChannel>();
         private readonly Dictionary<string, InputChannel> _inputChannelsByActor = new Dictionary<string, InputChannel>();
         private readonly DeviceClock _clock;
+
+        /// <summary>The numbers of the input channels that wait for a slot at the gateway.</summary>
+        private readonly SortedSet<long> _heldNumbers = new SortedSet<long>();
 
         /// <summary>Set while a gateway reads frames.</summary>
         private ISocket? _socket;
@@ -30,6 +34,8 @@ namespace Kinetra.Core
         private long MaxBodySize => _limits?.MaxBodySize ?? long.MaxValue;
 
         private long WindowSize => _limits?.WindowSize ?? InitialWindowSize;
+
+        private bool HasFreeSlot => _channelsByNumber.Count - _heldNumbers.Count < (_limits?.MaxChannelCount ?? InitialChannelCount);
 
         /// <summary>Returns the action that cancels the watch.</summary>
         public Action? AddWatch(string actor, WatchListener listener)
@@ -68,7 +74,8 @@ namespace Kinetra.Core
             }
             if (!_inputChannelsByActor.TryGetValue(actor, out InputChannel channel))
             {
-                channel = new InputChannel(AllocateNumber(), actor);
+                channel = new InputChannel(_nextNumber++, actor);
+                _heldNumbers.Add(channel.Number);
                 _channelsByNumber[channel.Number] = _inputChannelsByActor[actor] = channel;
             }
             channel.UseIndex = _useCount++;
@@ -81,6 +88,7 @@ namespace Kinetra.Core
             };
             channel.Add(input);
             Flush(channel);
+            AdmitHeldChannels();
         }
 
         /// <summary>Continues every channel on a new connection.</summary>
@@ -120,6 +128,7 @@ namespace Kinetra.Core
                 case (InputChannel inputs, _):
                     inputs.HandleFrame(frame);
                     Flush(inputs);
+                    AdmitHeldChannels();
                     break;
                 case (ReceiverChannel receiver, ClosedFrame closed):
                     RemoveReceiver(receiver);
@@ -139,6 +148,7 @@ namespace Kinetra.Core
             {
                 channel.RefuseExpired(nowMillis);
             }
+            AdmitHeldChannels();
         }
 
         /// <param name="refusal">The outcome of each channel, and of the inputs that were never sent.</param>
@@ -160,6 +170,7 @@ namespace Kinetra.Core
             _channelsByNumber.Clear();
             _watchesByActor.Clear();
             _inputChannelsByActor.Clear();
+            _heldNumbers.Clear();
         }
 
         private Outcome? CheckWindow(int bodySize)
@@ -169,21 +180,43 @@ namespace Kinetra.Core
             return isFull ? new Outcome(Status.Overloaded, $"{_inputCount} inputs are still unconfirmed") : null;
         }
 
-        /// <summary>At the gateway's limit, this closes the idle input channel that was used least recently.</summary>
         private long AllocateNumber()
         {
-            while (_channelsByNumber.Count >= _limits?.MaxChannelCount
+            _ = TryFreeSlot();
+            return _nextNumber++;
+        }
+
+        /// <summary>At the gateway's limit, this closes the idle input channel that was used least recently.</summary>
+        private bool TryFreeSlot()
+        {
+            while (!HasFreeSlot
                 && _inputChannelsByActor.Values.Where(c => c.IsIdle).OrderBy(c => c.UseIndex).FirstOrDefault() is InputChannel oldest)
             {
                 CloseInputChannel(oldest);
             }
-            return _nextNumber++;
+            return HasFreeSlot;
+        }
+
+        /// <summary>If receivers have all slots, none becomes idle, so the gateway gets the channel to refuse.</summary>
+        private void AdmitHeldChannels()
+        {
+            while (_heldNumbers.Count > 0 && (TryFreeSlot() || _heldNumbers.Count == _inputChannelsByActor.Count))
+            {
+                // Freeing a slot also drops the held channels whose inputs have expired.
+                if (_heldNumbers.Count > 0)
+                {
+                    long oldest = _heldNumbers.Min;
+                    _heldNumbers.Remove(oldest);
+                    Flush((InputChannel)_channelsByNumber[oldest]);
+                }
+            }
         }
 
         private void CloseInputChannel(InputChannel channel)
         {
             _channelsByNumber.Remove(channel.Number);
             _inputChannelsByActor.Remove(channel.Actor);
+            _heldNumbers.Remove(channel.Number);
             if (!channel.IsClosed)
             {
                 _socket?.Send(ClientFrames.EncodeClose(channel.Number));
@@ -214,7 +247,7 @@ namespace Kinetra.Core
 
         private void Flush(InputChannel channel)
         {
-            if (_socket != null)
+            if (_socket != null && !_heldNumbers.Contains(channel.Number))
             {
                 channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize), _clock.GetSuspendedMillis());
             }

@@ -30,6 +30,12 @@ namespace Kinetra.Core
         private const int PingsPerSilenceTimeout = 3;
         private const long DefaultSilenceTimeoutMillis = 3_000;
 
+        /// <summary>A token's and a connection's timeout grow to this multiple, so that a slow one succeeds at last.</summary>
+        private const int MaxTimeoutFactor = 4;
+
+        /// <summary>A connection's timeout grows once each gateway has timed out, or this many have.</summary>
+        private const int MaxRoundLength = 4;
+
         private readonly ClientOptions _options;
         private readonly DeviceClock _clock;
         private readonly Action<bool> _onConnectionChanged;
@@ -57,6 +63,12 @@ namespace Kinetra.Core
         private long _epoch;
         private long _ticket;
         private int _failureCount;
+
+        /// <summary>The connections that have timed out since the last one was ready.</summary>
+        private int _connectTimeoutCount;
+
+        /// <summary>The requests for a token that have timed out in a row.</summary>
+        private int _tokenTimeoutCount;
         private long _renewalDelayMillis;
         private long _silenceMillis;
         private long _lastPollMillis;
@@ -203,6 +215,7 @@ namespace Kinetra.Core
             _channels.Poll(nowMillis);
             if (_socket != null && _silenceMillis > GetSilenceTimeoutMillis())
             {
+                _connectTimeoutCount += _welcome == null ? 1 : 0;
                 HandleClose("the gateway is silent");
             }
             PollToken();
@@ -216,9 +229,11 @@ namespace Kinetra.Core
         {
             long? configuredMillis = (long?)_options.SilenceTimeout?.TotalMilliseconds;
             return _welcome == null
-                ? configuredMillis ?? DefaultSilenceTimeoutMillis
+                ? ExtendTimeout(configuredMillis ?? DefaultSilenceTimeoutMillis, _connectTimeoutCount / Math.Min(_gateways.Count, MaxRoundLength))
                 : Math.Max(configuredMillis ?? 0, PingsPerSilenceTimeout * _welcome.PingMillis);
         }
+
+        private static long ExtendTimeout(long timeoutMillis, int stepCount) => timeoutMillis * Math.Min(1L + stepCount, MaxTimeoutFactor);
 
         private bool TryHandleEvent()
         {
@@ -322,7 +337,7 @@ namespace Kinetra.Core
             if (_state == State.Connecting)
             {
                 _state = State.Ready;
-                _failureCount = 0;
+                (_failureCount, _connectTimeoutCount) = (0, 0);
                 _channels.Resume(socket, welcome);
                 _requests.Resume(socket, welcome.MaxBodySize, nowMillis);
                 _onConnectionChanged(true);
@@ -370,6 +385,7 @@ namespace Kinetra.Core
                     RequestToken();
                     break;
                 case State.AwaitingToken:
+                    _tokenTimeoutCount++;
                     HandleTokenFailure("the request for a token timed out");
                     break;
                 case State.Ready:
@@ -381,11 +397,10 @@ namespace Kinetra.Core
             }
         }
 
-        /// <summary>The timeout grows with each failure, so that a slow token service succeeds at last.</summary>
         private void RequestToken()
         {
             async Task<string> FetchTokenAsync() => await _options.FetchToken().ConfigureAwait(false) ?? "";
-            _deadlineMillis = _clock.GetMillis() + (_requestTimeoutMillis * (1 + _failureCount));
+            _deadlineMillis = _clock.GetMillis() + ExtendTimeout(_requestTimeoutMillis, _tokenTimeoutCount);
             _tokenTask = FetchTokenAsync();
             PollToken();
         }
@@ -410,6 +425,7 @@ namespace Kinetra.Core
             {
                 _socket = _options.OpenSocket(_gateways.CurrentUrl);
                 (_token, _deadlineMillis, _silenceMillis) = (task.Result, long.MaxValue, 0);
+                _tokenTimeoutCount = 0;
                 _state = State.Connecting;
             }
         }

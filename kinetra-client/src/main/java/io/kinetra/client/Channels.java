@@ -7,16 +7,18 @@ import io.kinetra.protocol.Status;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's watches, subscriptions and numbered inputs, which outlive its connections. */
 final class Channels {
-  /** Until the first WELCOME, the window is a gateway's default, and nothing else has a limit. */
+  /** Until the first WELCOME, the channels and the window have a gateway's default limits. */
   private static final GatewayFrame.Welcome INITIAL_LIMITS =
-      new GatewayFrame.Welcome("", "", 0, Long.MAX_VALUE, Long.MAX_VALUE, 1_024, 256 << 10, 0);
+      new GatewayFrame.Welcome("", "", 0, Long.MAX_VALUE, 256, 1_024, 256 << 10, 0);
 
   private final Map<Long, Channel> channelsByNumber = new LinkedHashMap<>();
   private final Map<String, WatchChannel> watchesByActor = new HashMap<>();
@@ -24,6 +26,9 @@ final class Channels {
   /** In the order of their last use. */
   private final Map<String, InputChannel> inputChannelsByActor =
       new LinkedHashMap<>(16, 0.75f, true);
+
+  /** The input channels that wait for a slot at the gateway, the oldest first. */
+  private final Set<InputChannel> heldChannels = new LinkedHashSet<>();
 
   /** Set while a gateway reads frames. */
   private @Nullable Socket socket;
@@ -76,7 +81,8 @@ final class Channels {
     }
     InputChannel channel = inputChannelsByActor.get(actor);
     if (channel == null) {
-      channel = new InputChannel(allocateNumber(), actor, this::releaseWindow);
+      channel = new InputChannel(nextNumber++, actor, this::releaseWindow);
+      heldChannels.add(channel);
       inputChannelsByActor.put(actor, channel);
       channelsByNumber.put(channel.number, channel);
     }
@@ -84,6 +90,7 @@ final class Channels {
     inputSize += input.body().length;
     channel.addInput(input);
     flushInputs(channel);
+    admitHeldChannels();
   }
 
   /** Continues every channel on a new connection. */
@@ -124,6 +131,7 @@ final class Channels {
       channel.handleFrame(frame);
       if (channel instanceof InputChannel inputs) {
         flushInputs(inputs);
+        admitHeldChannels();
       }
     }
   }
@@ -138,6 +146,7 @@ final class Channels {
   void refuseExpired(long nowMillis) {
     if (inputCount > 0) {
       inputChannelsByActor.values().forEach(channel -> channel.refuseExpired(nowMillis));
+      admitHeldChannels();
     }
   }
 
@@ -158,6 +167,7 @@ final class Channels {
     channelsByNumber.clear();
     watchesByActor.clear();
     inputChannelsByActor.clear();
+    heldChannels.clear();
   }
 
   private @Nullable RawOutcome checkInput(String actor, Input input) {
@@ -178,18 +188,41 @@ final class Channels {
     inputSize -= input.body().length;
   }
 
-  /** At the gateway's limit, this closes the idle input channel that was used least recently. */
   private long allocateNumber() {
+    boolean unused = tryFreeSlot();
+    return nextNumber++;
+  }
+
+  private boolean hasFreeSlot() {
+    return channelsByNumber.size() - heldChannels.size() < limits.maxChannelCount();
+  }
+
+  /** At the gateway's limit, this closes the idle input channel that was used least recently. */
+  private boolean tryFreeSlot() {
     Iterator<InputChannel> candidates = inputChannelsByActor.values().iterator();
-    while (channelsByNumber.size() >= limits.maxChannelCount() && candidates.hasNext()) {
+    while (!hasFreeSlot() && candidates.hasNext()) {
       InputChannel channel = candidates.next();
       if (channel.isIdle()) {
         candidates.remove();
         channelsByNumber.remove(channel.number);
+        heldChannels.remove(channel);
         endSession(channel);
       }
     }
-    return nextNumber++;
+    return hasFreeSlot();
+  }
+
+  /** If receivers have all slots, none becomes idle, so the gateway gets the channel to refuse. */
+  private void admitHeldChannels() {
+    while (!heldChannels.isEmpty()
+        && (tryFreeSlot() || heldChannels.size() == inputChannelsByActor.size())) {
+      // Freeing a slot also drops the held channels whose inputs have expired.
+      if (!heldChannels.isEmpty()) {
+        InputChannel oldest = heldChannels.iterator().next();
+        heldChannels.remove(oldest);
+        flushInputs(oldest);
+      }
+    }
   }
 
   private void endSession(InputChannel channel) {
@@ -204,7 +237,7 @@ final class Channels {
   }
 
   private void flushInputs(InputChannel channel) {
-    if (socket != null) {
+    if (socket != null && !heldChannels.contains(channel)) {
       channel.flushInputs(
           socket, Math.min(limits.maxBodySize(), limits.windowSize()), suspendedMillis.getAsLong());
     }

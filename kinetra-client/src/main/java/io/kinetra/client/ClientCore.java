@@ -38,6 +38,12 @@ final class ClientCore {
   private static final int PINGS_PER_SILENCE_TIMEOUT = 3;
   private static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** A token's and a connection's timeout grow to this multiple, so that a slow one succeeds. */
+  private static final int MAX_TIMEOUT_FACTOR = 4;
+
+  /** A connection's timeout grows once each gateway has timed out, or this many have. */
+  private static final int MAX_ROUND_LENGTH = 4;
+
   /** {@code connectTimeoutMillis} is the silence that a gateway may keep before its WELCOME. */
   record Options(
       List<String> urls,
@@ -57,7 +63,8 @@ final class ClientCore {
      */
     long getSuspendedMillis();
 
-    Socket openSocket(URI url);
+    /** The core abandons the socket unless that opens within {@code timeoutMillis}. */
+    Socket openSocket(URI url, long timeoutMillis);
 
     /** Begins a request for a token, which the core cancels if it takes too long. */
     CompletableFuture<String> requestToken();
@@ -99,6 +106,13 @@ final class ClientCore {
   private long epoch;
   private long ticket;
   private int failureCount;
+
+  /** The connections that have timed out since the last one was ready. */
+  private int connectTimeoutCount;
+
+  /** The requests for a token that have timed out in a row. */
+  private int tokenTimeoutCount;
+
   private long renewalDelayMillis;
   private long silenceMillis;
   private long lastPollMillis;
@@ -175,7 +189,7 @@ final class ClientCore {
     long nowMillis = environment.getMillis();
     long timeoutMillis =
         welcome == null
-            ? options.connectTimeoutMillis()
+            ? getConnectTimeoutMillis()
             : PINGS_PER_SILENCE_TIMEOUT * welcome.pingMillis();
     // A long time between two polls is a pause of this process, and not the gateway's silence.
     long elapsedMillis =
@@ -187,12 +201,22 @@ final class ClientCore {
     if (socket != null
         && state != State.STOPPING
         && (isBacklogged || silenceMillis > timeoutMillis)) {
+      connectTimeoutCount += welcome == null && !isBacklogged ? 1 : 0;
       handleClose(socket, isBacklogged ? "the listeners are too slow" : "the gateway is silent");
     }
     pollToken();
     if (nowMillis >= deadlineMillis && !(isBacklogged && state == State.WAITING)) {
       handleDeadline();
     }
+  }
+
+  private long getConnectTimeoutMillis() {
+    int roundLength = Math.min(gateways.getCount(), MAX_ROUND_LENGTH);
+    return extendTimeout(options.connectTimeoutMillis(), connectTimeoutCount / roundLength);
+  }
+
+  private static long extendTimeout(long timeoutMillis, int stepCount) {
+    return timeoutMillis * Math.min(1L + stepCount, MAX_TIMEOUT_FACTOR);
   }
 
   void handleOpen(Socket source) {
@@ -280,6 +304,7 @@ final class ClientCore {
     sendFrame(new ClientFrame.Pong(ping.pingId(), nowMillis - suspendedMillis));
     if (state == State.CONNECTING) {
       failureCount = 0;
+      connectTimeoutCount = 0;
       channels.resume(source, limits);
       requests.resume(source, limits.maxBodySize(), nowMillis);
       setState(State.READY, NO_DEADLINE);
@@ -319,6 +344,7 @@ final class ClientCore {
       setState(State.AWAITING_TOKEN, NO_DEADLINE);
       requestToken();
     } else if (state == State.AWAITING_TOKEN) {
+      tokenTimeoutCount++;
       handleTokenFailure("the request for a token timed out");
     } else if (state == State.READY) {
       requestToken();
@@ -327,10 +353,10 @@ final class ClientCore {
     }
   }
 
-  /** The timeout grows with each failure, so that a slow token service succeeds at last. */
   private void requestToken() {
     cancelTokenRequest();
-    deadlineMillis = environment.getMillis() + options.requestTimeoutMillis() * (1L + failureCount);
+    deadlineMillis =
+        environment.getMillis() + extendTimeout(options.requestTimeoutMillis(), tokenTimeoutCount);
     tokenRequest = environment.requestToken();
   }
 
@@ -358,7 +384,8 @@ final class ClientCore {
     if (state == State.AWAITING_TOKEN) {
       token = newToken;
       silenceMillis = 0;
-      socket = environment.openSocket(gateways.getCurrentUrl());
+      tokenTimeoutCount = 0;
+      socket = environment.openSocket(gateways.getCurrentUrl(), getConnectTimeoutMillis());
       setState(State.CONNECTING, NO_DEADLINE);
     } else if (state == State.READY && !newToken.equals(token)) {
       token = newToken;

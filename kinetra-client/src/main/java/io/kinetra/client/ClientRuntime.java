@@ -127,12 +127,10 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
   }
 
   @Override
-  public Socket openSocket(URI url) {
+  public Socket openSocket(URI url, long timeoutMillis) {
     // The core gives up first; this releases the connection of the abandoned handshake.
     WebSocket.Builder builder =
-        httpClient
-            .newWebSocketBuilder()
-            .connectTimeout(Duration.ofMillis(2 * options.connectTimeoutMillis()));
+        httpClient.newWebSocketBuilder().connectTimeout(Duration.ofMillis(2 * timeoutMillis));
     return JdkSocket.openSocket(builder, url, THREADS, this);
   }
 

@@ -357,7 +357,10 @@ public final class KinetraClient implements AutoCloseable {
       return this;
     }
 
-    /** Sets how long a new connection may be silent before the next is tried; 3 s by default. */
+    /**
+     * Sets how long a new connection may be silent before the next is tried; 3 s by default.
+     * Repeated timeouts extend it up to fourfold.
+     */
     public Builder setConnectTimeout(Duration timeout) {
       connectTimeout = checkDuration("timeout", timeout, 1);
       return this;

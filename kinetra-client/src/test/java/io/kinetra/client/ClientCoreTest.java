@@ -63,7 +63,7 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
   }
 
   @Override
-  public Socket openSocket(URI url) {
+  public Socket openSocket(URI url, long timeoutMillis) {
     openedUrls.add(url);
     socket = new FakeSocket();
     return socket;
