@@ -288,6 +288,7 @@ final class Activations extends DataComponent {
     }
     registrar.catchUp(actor);
     actor.phase = finalPhase;
+    actor.localTargets = null;
     actor.hostedKind.actorCount--;
     actor.hostedKind.failureCount += reason == StopReason.FAILED ? 1 : 0;
     // An actor that only the store has fenced still has its name, and releases it as in any stop.

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.api.ActorRef;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Output;
 import io.kinetra.core.codec.ActorKey;
@@ -26,9 +25,6 @@ final class ActorPrefetcher {
   /** Fewer misses than this do not repay a second pass. */
   static final int MIN_BATCH_SIZE = 3;
 
-  private static final int TICKING_ACTOR_COUNT = 2_048;
-  private static final int MAX_TICK_TARGET_COUNT = 12;
-
   private final ClusterContext cluster;
   private final Router router;
   private final RegistrationMap<HostedActor> registrations;
@@ -39,15 +35,6 @@ final class ActorPrefetcher {
 
   private final int[] messageIndexes = new int[BATCH_SIZE];
   private int count;
-
-  /** For each residue of name hashes, whom such an actor of a serial kind told at its last tick. */
-  private final @Nullable ActorRef<?, ?>[] @Nullable [] tickTargets =
-      new ActorRef<?, ?>[TICKING_ACTOR_COUNT][];
-
-  /** The running turn's index in {@link #tickTargets}, or -1 if it is no tick. */
-  private int tickIndex = -1;
-
-  private int tickTargetCount;
 
   @SuppressWarnings("UnusedVariable") // Storing it keeps the compiler from removing the reads.
   private int checksum;
@@ -116,6 +103,9 @@ final class ActorPrefetcher {
     for (int position = 0; position < queue.prefetchedCount; position++) {
       sum += queue.getActor(position).activation.prefetchActor();
     }
+    for (int position = 0; position < queue.prefetchedCount; position++) {
+      sum += LocalTargets.prefetchFirstRef(queue.getActor(position));
+    }
     checksum += sum;
     return true;
   }
@@ -134,39 +124,11 @@ final class ActorPrefetcher {
   }
 
   /**
-   * Runs before a turn. The {@code tell} of a serial kind is routed at once, so its misses cannot
-   * overlap, but a tick mostly has the targets of the previous one.
+   * Loads the cached targets of {@code actor}. The {@code tell} of a serial kind is sent at once,
+   * so its misses cannot overlap with those of the next one.
    */
-  void beginTurn(HostedActor actor, boolean isSerialTick) {
-    tickIndex = isSerialTick ? actor.getKey().hashCode() & (TICKING_ACTOR_COUNT - 1) : -1;
-    tickTargetCount = 0;
-    @Nullable ActorRef<?, ?>[] targets = isSerialTick ? tickTargets[tickIndex] : null;
-    if (targets != null && targets[MIN_BATCH_SIZE - 1] != null) {
-      for (ActorRef<?, ?> target : targets) {
-        if (target != null) {
-          keys[keyCount++] = target.key();
-        }
-      }
-      prefetchRoutes();
-    }
-  }
-
-  void endTurn() {
-    tickIndex = -1;
-  }
-
-  @SuppressWarnings("ReferenceEquality") // An unchanged reference needs no store.
-  void observeTell(ActorRef<?, ?> target) {
-    if (tickIndex >= 0 && tickTargetCount < MAX_TICK_TARGET_COUNT) {
-      @Nullable ActorRef<?, ?>[] targets = tickTargets[tickIndex];
-      if (targets == null) {
-        targets = new ActorRef<?, ?>[MAX_TICK_TARGET_COUNT];
-        tickTargets[tickIndex] = targets;
-      }
-      if (targets[tickTargetCount++] != target) {
-        targets[tickTargetCount - 1] = target;
-      }
-    }
+  void prefetchLocalTargets(HostedActor actor) {
+    checksum += LocalTargets.prefetchTargets(actor);
   }
 
   /** Loads the routes of {@link #keys} and the records of the local ones, and empties that. */

@@ -85,6 +85,7 @@ public final class ActorRuntime extends DataComponent {
   final Router router;
   final Directory directory;
   final Deliveries deliveries;
+  final LocalTargets localTargets;
   final OutputDispatcher outputs;
   final HostSelector hosts;
   final StartDelegator starts;
@@ -167,6 +168,7 @@ public final class ActorRuntime extends DataComponent {
     drain.addLeaveCondition(() -> !copies.table.isBackup() && inheritances.isEmpty());
     activations = new Activations(context, this);
     deliveries = new Deliveries(context, this);
+    localTargets = new LocalTargets(this);
     outputs = new OutputDispatcher(context, this);
     linkBatch = new InboundBatch(context, this, /* isFromNode= */ false);
     nodeBatch = new InboundBatch(context, this, /* isFromNode= */ true);

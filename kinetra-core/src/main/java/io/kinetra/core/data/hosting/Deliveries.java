@@ -54,6 +54,9 @@ public final class Deliveries extends DataComponent {
     }
   }
 
+  /** The running actor that has last taken a message of this node without a link. */
+  @Nullable HostedActor lastLocalReceiver;
+
   private final Registrar<HostedActor> registrar;
   private final Directory directory;
   private final Responder responder;
@@ -138,7 +141,25 @@ public final class Deliveries extends DataComponent {
 
   /** Takes a message of this node without a link, and returns a refusal instead of sending it. */
   @Nullable Refusal receiveLocally(Envelope envelope) {
-    return route(cluster.getSelfSlot(), envelope, null);
+    HostedActor actor = envelope.stamp() == null ? registrar.find(envelope.key()) : null;
+    if (actor == null || !canQueueLocally(actor, envelope.key())) {
+      return route(cluster.getSelfSlot(), envelope, actor);
+    }
+    Refusal refusal = queueLocally(actor, envelope);
+    lastLocalReceiver = actor;
+    return refusal;
+  }
+
+  /** Returns whether {@code actor}, whose name is {@code key}, takes this node's messages. */
+  boolean canQueueLocally(HostedActor actor, ActorKey key) {
+    return isAccepting(actor)
+        && actor.isRegistered()
+        && !responder.isBlocked(cluster.getSelfSlot(), key);
+  }
+
+  /** Handles a message without a stamp after {@link #canQueueLocally}. It cannot bounce. */
+  @Nullable Refusal queueLocally(HostedActor actor, Envelope envelope) {
+    return dispatch(actor, new Delivery(cluster.getState(), cluster.getSelfSlot(), envelope, true));
   }
 
   /** Handles a message that waited for a move or a stop, and so has already been admitted. */

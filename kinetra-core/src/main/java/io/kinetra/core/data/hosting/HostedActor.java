@@ -52,6 +52,12 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
 
   @Nullable InputSource firstSource;
 
+  /** The entries of {@link LocalTargets}; null or not empty. */
+  Object @Nullable [] localTargets;
+
+  /** Whether no message of this node to this name is in flight; see {@link LocalTargets}. */
+  boolean isLocalTarget;
+
   byte phase = NEW;
 
   /** The {@link HostedKind#leaseTerm} in which the phase last became RUNNING. */
@@ -119,6 +125,11 @@ public final class HostedActor extends PlacedActor implements ActivationRecord {
   @Override
   public boolean isEnded() {
     return phase >= ENDED;
+  }
+
+  /** Reads fields from each of this object's cache lines; returns a checksum. */
+  int prefetchFields() {
+    return (isLocalTarget ? 1 : 0) + phase + (isInTransit() ? 1 : 0) + (mailbox == null ? 0 : 1);
   }
 
   boolean hasLostName() {

@@ -91,10 +91,11 @@ final class InlineTurns extends DataComponent implements DirectPort {
 
   /** Runs the inputs of {@link #turn}, and returns their handler time. */
   long runTurn(HostedActor actor, RunQueue queue) {
-    prefetcher.beginTurn(actor, !queue.isParallel && turn.getInput(0) instanceof Input.Expiry);
+    if (turn.getInput(0) instanceof Input.Expiry) {
+      prefetcher.prefetchLocalTargets(actor);
+    }
     turn.maxExcusedNanos = blockingTurns.getMaxExcusedNanos(time.getNowNanos());
     runHandlers(actor, queue, time.getNowNanos());
-    prefetcher.endTurn();
     return completeTurn(actor, queue);
   }
 
@@ -128,7 +129,6 @@ final class InlineTurns extends DataComponent implements DirectPort {
     turn = createTurn();
     runningActor = null;
     briefTurns.complete();
-    prefetcher.endTurn();
     return actor;
   }
 
@@ -145,9 +145,6 @@ final class InlineTurns extends DataComponent implements DirectPort {
     }
     if (runningActor != null) {
       completer.releaseOutputs(runningActor, turn);
-      if (output instanceof Output.Tell tell) {
-        prefetcher.observeTell(tell.target());
-      }
     }
     boolean isAccepted = outputs.release((HostedActor) source, output);
     driver.endLoopAccess();

@@ -177,15 +177,15 @@ final class OutputDispatcher extends DataComponent {
   }
 
   private boolean sendOneWay(@Nullable HostedActor source, Output.Tell tell, boolean canSend) {
-    Refusal refusal =
-        canSend
-            ? router.sendOneWay(
-                tell.target(),
-                tell.payload(),
-                tell.stamp(),
-                getKey(source),
-                placement.starts.takeFlags(source))
-            : Refusal.UNAVAILABLE;
+    Refusal refusal;
+    if (source == null) {
+      refusal = router.sendOneWay(tell.target(), tell.payload(), tell.stamp(), null, 0);
+    } else {
+      refusal =
+          canSend
+              ? runtime.localTargets.sendOneWay(source, tell, placement.starts.takeFlags(source))
+              : Refusal.UNAVAILABLE;
+    }
     observe(source, tell.target());
     timers.observeTell();
     if (refusal == null) {
@@ -375,9 +375,5 @@ final class OutputDispatcher extends DataComponent {
     if (source != null) {
       placement.observeMessage(source, target.key());
     }
-  }
-
-  private static @Nullable ActorKey getKey(@Nullable HostedActor source) {
-    return source == null ? null : source.getKey();
   }
 }

@@ -90,8 +90,13 @@ final class TurnCompleter extends DataComponent {
   }
 
   private void releaseAll(HostedActor actor, List<Output> batch) {
+    boolean hasCachedTargets = LocalTargets.countTargets(actor) > batch.size() / 2;
+    if (hasCachedTargets && batch.size() >= ActorPrefetcher.MIN_BATCH_SIZE) {
+      prefetcher.prefetchLocalTargets(actor);
+    }
     for (int index = 0; index < batch.size(); index++) {
-      if (index % ActorPrefetcher.BATCH_SIZE == 0
+      if (!hasCachedTargets
+          && index % ActorPrefetcher.BATCH_SIZE == 0
           && batch.size() - index >= ActorPrefetcher.MIN_BATCH_SIZE) {
         prefetcher.prefetchTargets(batch, index);
       }

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class RouteTable extends DataComponent {
   private final int[] lastSentIds = new int[2 * LAST_SENT_ID_COUNT];
 
   private @Nullable AnchorSource anchors;
+  @Nullable Consumer<ActorKey> remoteSendListener;
 
   private long nextId = 1;
 
@@ -113,6 +115,9 @@ final class RouteTable extends DataComponent {
 
   void noteSent(int slot, ActorKey key, long id) {
     lastSentIds[getNameIndex(slot, key)] = (int) id;
+    if (remoteSendListener != null && slot != cluster.getSelfSlot()) {
+      remoteSendListener.accept(key);
+    }
   }
 
   private int getNameIndex(int slot, ActorKey key) {

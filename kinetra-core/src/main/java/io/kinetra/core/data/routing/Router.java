@@ -15,6 +15,7 @@ import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -91,6 +92,27 @@ public final class Router extends DataComponent {
       @Nullable ActorKey source,
       int flags) {
     return submit(DataMessageType.TELL, target, payload, stamp, source, flags, null);
+  }
+
+  /** Sets what learns the name of each message that is sent to another member. */
+  public void setRemoteSendListener(Consumer<ActorKey> listener) {
+    routes.remoteSendListener = listener;
+  }
+
+  /** Returns whether this node may send, and no message for {@code key} waits on it. */
+  public boolean canSendLocally(ActorKey key) {
+    return cluster.isLeased()
+        && !outputs.isLeaving()
+        && !routeChanges.contains(key)
+        && sender.canDeliverDirectly(cluster.getSelfSlot());
+  }
+
+  /** Returns an actor's one-way message, which its target on this node must take at once. */
+  public Envelope createLocalTell(ActorRef<?, ?> target, byte[] payload, int callerFlags) {
+    long id = routes.allocateId();
+    int flags = callerFlags | routes.getFlags(target.key()) | Envelope.FROM_ACTOR;
+    return new Envelope(
+        DataMessageType.TELL, id, 0, id, 0, flags, target.pinnedToken(), target.key(), payload);
   }
 
   /**
