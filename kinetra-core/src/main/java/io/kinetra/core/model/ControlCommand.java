@@ -126,6 +126,12 @@ public sealed interface ControlCommand {
   record ReportProgress() implements ControlCommand {}
 
   /**
+   * On behalf of the data loop: a handler blocks it, for an interval that counts as progress.
+   * Meanwhile it neither tests its data port nor answers there.
+   */
+  record ReportBlockedLoop() implements ControlCommand {}
+
+  /**
    * From the data loop: it has made progress if the whole process was paused for over {@code
    * excessNanos} since its last report.
    */

@@ -356,7 +356,7 @@ public final class DataDriver {
 
     @Override
     public void onExcusedInterval() {
-      owner.submitCommands(List.of(new ControlCommand.ReportProgress()));
+      owner.submitCommands(List.of(new ControlCommand.ReportBlockedLoop()));
     }
 
     @Override

@@ -117,7 +117,7 @@ final class SimulatedExecutors implements ExecutorDriver {
           () -> {
             if (isRunnable) {
               Objects.requireNonNull(node.getProcess())
-                  .sendCommand(new ControlCommand.ReportProgress());
+                  .sendCommand(new ControlCommand.ReportBlockedLoop());
             }
           });
     }

@@ -4,6 +4,7 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.DataReach;
+import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.Report;
 import io.kinetra.core.wire.ServiceEvidence;
@@ -13,8 +14,9 @@ import java.util.BitSet;
 
 /**
  * Compares the {@link ServiceEvidence} in the renewals that an issuer receives. A member whose data
- * port reaches no quorum is impaired only while another member reports that it reaches more. So a
- * fault that all members share, or peers whose data loops stall, count against nobody.
+ * port reaches no quorum is impaired only while another member reports that it reaches more, and a
+ * quorum's data loops run. So a fault that all members share, or peers whose data loops stall,
+ * count against nobody.
  */
 final class MemberComparison {
   /** Bounds the length of an ack. A start that reaches one of the other full members is refused. */
@@ -22,6 +24,10 @@ final class MemberComparison {
 
   private final ControlConfig config;
   private final BitSet quorumSlots = new BitSet();
+
+  /** The members without a current result, such as those whose data loop a handler blocks. */
+  private final BitSet unknownSlots = new BitSet();
+
   private final BitSet fullSlots = new BitSet();
   private IntList listedFullSlots = IntList.of();
   private long quorumReportNanos = Durations.DISTANT_PAST;
@@ -37,6 +43,7 @@ final class MemberComparison {
     for (int slot = 0; slot < view.getSlotCount(); slot++) {
       if (next.getGeneration(slot) != view.getGeneration(slot)) {
         quorumSlots.clear(slot);
+        unknownSlots.clear(slot);
         setFull(slot, false);
       }
     }
@@ -49,6 +56,7 @@ final class MemberComparison {
     DataReach reach = evidence.dataReach();
     setFull(slot, evidence.isFull());
     quorumSlots.set(slot, reach == DataReach.QUORUM);
+    unknownSlots.set(slot, reach == DataReach.UNKNOWN);
     if (reach == DataReach.QUORUM) {
       quorumReportNanos = nowNanos;
     } else if (reach == DataReach.MINORITY) {
@@ -65,7 +73,7 @@ final class MemberComparison {
             ? Math.max(quorumReportNanos, minorityReportNanos)
             : quorumReportNanos;
     // Each member repeats its report twice in that time.
-    return !hasRelay && nowNanos - betterReportNanos < 2 * config.getRenewNanos()
+    return !hasRelay && nowNanos - betterReportNanos < 2 * config.getRenewNanos() && Quorums.isQuorum(view, voter -> !unknownSlots.get(voter))
         ? Impairment.DATA_PATHS
         : Impairment.NONE;
   }

@@ -90,6 +90,10 @@ public final class ControlLoop implements Loop {
     if (command instanceof ControlCommand.ReportProgress) {
       long unused = pauses.takePausedNanos();
       readiness.recordProgress(nowNanos);
+    } else if (command instanceof ControlCommand.ReportBlockedLoop) {
+      long unused = pauses.takePausedNanos();
+      readiness.recordProgress(nowNanos);
+      readiness.observations.recordBlockedLoop();
     } else if (command instanceof ControlCommand.ReportLongTurns report) {
       if (pauses.takePausedNanos() > report.excessNanos()) {
         readiness.recordProgress(nowNanos);

@@ -50,6 +50,11 @@ public final class DataLoopObservations {
     progressNanos = nowNanos;
   }
 
+  /** Withdraws a passed test until the data loop itself reports progress again. */
+  public void recordBlockedLoop() {
+    progressNanos = Durations.DISTANT_PAST;
+  }
+
   void leaveView() {
     dataPaths = PASSED;
     failureNanos = 0;
