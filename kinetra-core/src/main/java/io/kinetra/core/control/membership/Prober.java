@@ -48,6 +48,12 @@ final class Prober {
   /** From this long after its first ping, any probe counts pauses, so that it ends within 15 s. */
   private static final long OVERDUE_NANOS = 6 * Durations.SECOND;
 
+  /** One peer's pause delays one ack, but hardly this many in a row. */
+  private static final int SLOW_ACK_RUN_LENGTH = 3;
+
+  /** The age at which an unanswered probe counts as a loss while acks are slow. */
+  private static final int SLOW_LOSS_AGE = 3;
+
   private static final int MIN_BUDGET = 8;
 
   /** A lease shows that a leader works, whose view reports a mass failure at far less cost. */
@@ -82,6 +88,9 @@ final class Prober {
   private long nextTickNanos;
   private int lastSuccessfulHelper = -1;
   private boolean wasLate;
+
+  /** The scheduled probes in a row whose first ping was answered, but only after a retry. */
+  private int slowAckCount;
 
   /** Whether a working leader is expected to report a failure before gossip and sweeps would. */
   private boolean expectsView;
@@ -196,6 +205,13 @@ final class Prober {
     if (probe == null) {
       return;
     }
+    if (probe.trigger == Trigger.SCHEDULE) {
+      boolean isFirstAnswered = helperSlot < 0 && nonce == probe.firstTick;
+      if (areAcksSlow() && !isFirstAnswered) {
+        health.recordSymptom(Symptom.LOSS);
+      }
+      slowAckCount = isFirstAnswered && probe.age > 1 ? Math.min(slowAckCount + 1, SLOW_ACK_RUN_LENGTH) : 0;
+    }
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;
     }
@@ -213,6 +229,11 @@ final class Prober {
       // The member may have crashed between that ping and the sweep's visit.
       startProbe(slot, Trigger.SWEEP).requiredTick = probe.requiredTick;
     }
+  }
+
+  /** Slow acks are no loss, and the tests that follow one would load a crowded machine further. */
+  private boolean areAcksSlow() {
+    return slowAckCount == SLOW_ACK_RUN_LENGTH;
   }
 
   private void updateHealth(int slot, @Nullable Probe probe, long nonce, boolean isDirect) {
@@ -385,7 +406,7 @@ final class Prober {
   }
 
   private void escalate(long nowNanos, Probe probe) {
-    if (probe.age == 1 && probe.trigger == Trigger.SCHEDULE) {
+    if (probe.age == (areAcksSlow() ? SLOW_LOSS_AGE : 1) && probe.trigger == Trigger.SCHEDULE) {
       health.recordSymptom(Symptom.LOSS);
     }
     if (!probe.isTimedOut && probe.age >= timeline.getTimeoutAge() && !table.isDead(probe.slot)) {
