@@ -30,7 +30,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `only-host-drain-v4` | P5 | Wire version 4 cannot withdraw a drain, so the only host stays draining and starts no actor. 8 of 8 seeds fail |
 | `emptied-read-only-disk` | P5 | A false report. The emptied disk could not store its new member id, so the cluster must wait for an operator. `DiskHistory` counts the disk as intact from its node's admission. 8 of 8 seeds fail |
 | `tell-without-host` | S10 | A false report. Both hosts have left, so the message is dropped and counted as a request would be refused. `OneWayChecker` lacks that cause. 2 of 8 seeds fail |
-| `starved-machines` | S6 | Requests that were admitted in the first second of an overload time out while rebalancing moves their actors. Without rebalancing nearly as many do (316 against 319), so the missing mechanism is an earlier refusal at the senders |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
 | `drain-of-separated-cores`, `drain-of-cores-after-stall` | S6 | A commanded drain fails with "another core cannot drain": in the first, one core is cut off from its process; in the second, the store has just stalled. Shrunk, not traced |

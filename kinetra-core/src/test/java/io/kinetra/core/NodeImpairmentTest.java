@@ -204,7 +204,7 @@ class NodeImpairmentTest {
   }
 
   @ParameterizedTest(name = "turnMillis={0} pauseMillis={1}")
-  @CsvSource({"700,0", "1500,0", "1500,700", "1500,1490"})
+  @CsvSource({"1100,0", "1500,0", "1500,700", "1500,1490"})
   void evictsANodeWhoseDataLoopHasOnlyLongTurns(int turnMillis, int pauseMillis) {
     startCluster(5, 1);
 

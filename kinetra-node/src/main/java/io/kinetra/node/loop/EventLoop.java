@@ -2,6 +2,7 @@ package io.kinetra.node.loop;
 
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.ReceiveBudget;
 import io.kinetra.node.security.Envelope;
 import io.kinetra.node.socket.UdpSocket;
 import java.io.IOException;
@@ -37,7 +38,8 @@ public final class EventLoop {
    * The bounds of one iteration.
    *
    * @param datagramCount the datagrams after which the loop polls although more are waiting
-   * @param receiveNanos the time spent on datagrams after which it does the same
+   * @param receiveNanos the time spent on datagrams after which it does the same, unless the {@link
+   *     ReceiveBudget} is higher
    * @param intervalNanos the longest time for which datagrams and timers wait for a batch
    */
   record BatchLimits(int datagramCount, long receiveNanos, long intervalNanos) {}
@@ -55,6 +57,9 @@ public final class EventLoop {
   private Runnable iterationHook = () -> {};
   private long receiveStartNanos;
   private boolean isSocketEmpty = true;
+
+  /** The length of the last iteration if it has left datagrams unread, or else 0. */
+  private long backlogCycleNanos;
 
   /** The loop's thread while it sleeps without watching the socket. */
   private volatile @Nullable Thread parkedThread;
@@ -146,6 +151,7 @@ public final class EventLoop {
     iterationCount.incrementAndGet();
     nowNanos = clock.getAsLong();
     long intervalNanos = batchPolicy.updateInterval(nowNanos, nowNanos - receiveStartNanos);
+    backlogCycleNanos = isSocketEmpty ? 0 : nowNanos - receiveStartNanos;
     if (isSocketEmpty) {
       sleepUntil(loop.getNextDeadlineNanos(), intervalNanos);
     }
@@ -171,6 +177,8 @@ public final class EventLoop {
   /** Returns whether the socket is empty. */
   private boolean receiveDatagrams(Loop loop) throws IOException {
     receiveStartNanos = clock.getAsLong();
+    long maxReceiveNanos =
+        Math.max(limits.receiveNanos(), ReceiveBudget.computeNanos(backlogCycleNanos));
     for (int i = 0; i < limits.datagramCount(); i++) {
       int length = socket.receive(datagram);
       if (length < 0) {
@@ -185,7 +193,7 @@ public final class EventLoop {
           datagram,
           0,
           length);
-      if (nowNanos - receiveStartNanos > limits.receiveNanos()) {
+      if (nowNanos - receiveStartNanos > maxReceiveNanos) {
         break;
       }
     }

@@ -7,6 +7,7 @@ import io.kinetra.core.event.RejectReason;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.core.transport.Loop;
+import io.kinetra.core.transport.ReceiveBudget;
 import io.kinetra.core.transport.Transport;
 import io.kinetra.sim.engine.Partition;
 import io.kinetra.trace.DropReason;
@@ -26,9 +27,6 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   interface Input<L> {
     void deliver(L loop, long localNanos);
   }
-
-  /** The time for which a data loop reads datagrams between two polls, as on a real node. */
-  private static final long MAX_DATA_RECEIVE_NANOS = 3_000_000;
 
   private final SimulatedNode node;
   private final Socket socket;
@@ -53,6 +51,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   private long stepRecordCount;
   private EventSink events = EventSink.NONE;
   private LoopObserver observer = LoopObserver.NONE;
+  private long receiveBudgetNanos = ReceiveBudget.computeNanos(0);
   private long busyUntilNanos;
   private long totalCpuNanos;
   private boolean isRunnable = true;
@@ -222,6 +221,8 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
       observer.onPollComplete(localNanos, target);
       chargeStepRecords(target);
       boolean hasBacklog = !inputs.isEmpty() || !receiveBuffer.isEmpty();
+      receiveBudgetNanos =
+          ReceiveBudget.computeNanos(receiveBuffer.isEmpty() ? 0 : busyUntilNanos - nowNanos);
       scheduleNextPass(hasBacklog ? nowNanos : clock.toRunNanos(target.getNextDeadlineNanos()));
     } catch (RuntimeException e) {
       node.failProcess(e);
@@ -247,8 +248,7 @@ final class LoopDriver<L extends Loop> extends LocalEvent implements Transport {
   }
 
   private void deliverBuffered(L target, long nowNanos, long localNanos) {
-    long endNanos =
-        channel == Channel.DATA ? busyUntilNanos + MAX_DATA_RECEIVE_NANOS : Long.MAX_VALUE;
+    long endNanos = channel == Channel.DATA ? busyUntilNanos + receiveBudgetNanos : Long.MAX_VALUE;
     while (!receiveBuffer.isEmpty() && busyUntilNanos <= endNanos) {
       deliver(target, nowNanos, localNanos, receiveBuffer.removeNext());
     }

@@ -128,16 +128,6 @@ class OpenFailureTest {
         .allMatch(unknownCount -> unknownCount == 0);
   }
 
-  /** The schedule's row is for another bug. */
-  @Test
-  void completesEveryMoveOnStarvedMachines() {
-    for (Report report : REPORTS_BY_SCHEDULE.get("starved-machines")) {
-      assertThat(report.violations())
-          .noneMatch(violation -> violation.message().contains("no activation began with it"));
-      assertThat(report.oneWayMessages().pending()).isZero();
-    }
-  }
-
   @Test
   void coversEverySchedule() throws IOException {
     try (Stream<Path> files = Files.list(DIRECTORY)) {

@@ -72,14 +72,12 @@ final class ActorTimers extends DataComponent {
 
   /** Returns when {@link #releaseTimers} takes a timer, unless a turn must run before that. */
   long getNextDeadlineNanos() {
-    long deadlineNanos = Long.MAX_VALUE;
     for (int index = 0; index < dueQueues.size(); index++) {
-      TimerRunQueue queue = dueQueues.get(index);
-      if (countFreeEntries(queue) > 0) {
-        deadlineNanos = Math.min(deadlineNanos, getReleaseNanos(queue));
+      if (countFreeEntries(dueQueues.get(index)) > 0) {
+        return Math.max(throttle.getReleaseNanos(), time.getNowNanos());
       }
     }
-    return deadlineNanos;
+    return Long.MAX_VALUE;
   }
 
   boolean canReleaseTimers() {
@@ -88,14 +86,16 @@ final class ActorTimers extends DataComponent {
 
   /** Fills the window of each queue with its oldest timers. */
   void releaseTimers() {
+    if (throttle.getReleaseNanos() > time.getNowNanos()) {
+      return;
+    }
+    long windowSize = throttle.getMaxWindowSize();
     for (int index = dueQueues.size() - 1; index >= 0; index--) {
       TimerRunQueue queue = dueQueues.get(index);
       int batchedCount = runQueues.countBatchedInputs();
       runQueues.setTimerOrigin(queue, 0);
       int maxCount = Math.min(countFreeEntries(queue), queue.dueTimers.size());
-      for (long count = Math.min(maxCount, throttle.getMaxWindowSize());
-          count > 0 && getReleaseNanos(queue) <= time.getNowNanos();
-          count--) {
+      for (long count = Math.min(maxCount, windowSize); count > 0; count--) {
         ArmedTimer armed = queue.dueTimers.remove();
         if (armed.queue != null) {
           throttle.addInput();
@@ -119,10 +119,6 @@ final class ActorTimers extends DataComponent {
       oldestNanos = Math.min(oldestNanos, dueQueues.get(index).dueTimers.element().dueNanos);
     }
     return time.getNowNanos() - oldestNanos;
-  }
-
-  private long getReleaseNanos(TimerRunQueue queue) {
-    return throttle.getReleaseNanos(queue.dueTimers.element().dueNanos);
   }
 
   private static int countFreeEntries(TimerRunQueue queue) {

@@ -10,8 +10,8 @@ import io.kinetra.core.data.DataContext;
  * load, that rate falls. See journal/timer-backpressure.md.
  */
 final class TimerThrottle extends DataComponent {
-  /** No timer waits longer for this reason. */
-  private static final long MAX_WAIT_NANOS = 1_000_000_000;
+  /** A tick with very many messages delays the next one by at most this. */
+  private static final long MAX_DEBT_NANOS = 1_000_000_000;
 
   private static final long INTERVAL_NANOS = 50_000_000;
 
@@ -66,7 +66,7 @@ final class TimerThrottle extends DataComponent {
     if (nanosPerInput > 0) {
       long nowNanos = time.getNowNanos();
       debtEndNanos = Math.max(debtEndNanos, nowNanos - INTERVAL_NANOS) + nanosPerInput;
-      debtEndNanos = Math.min(debtEndNanos, nowNanos + MAX_WAIT_NANOS);
+      debtEndNanos = Math.min(debtEndNanos, nowNanos + MAX_DEBT_NANOS);
     }
   }
 
@@ -75,9 +75,9 @@ final class TimerThrottle extends DataComponent {
     timerNanos += handlerNanos;
   }
 
-  /** Returns the earliest time for the release of a timer that is due at {@code dueNanos}. */
-  long getReleaseNanos(long dueNanos) {
-    return Math.min(debtEndNanos, dueNanos + MAX_WAIT_NANOS);
+  /** Returns the earliest time for the release of a timer. */
+  long getReleaseNanos() {
+    return debtEndNanos;
   }
 
   /** Returns how many timers the present credit lets leave together. */

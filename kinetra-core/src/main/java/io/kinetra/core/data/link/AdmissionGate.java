@@ -50,6 +50,10 @@ final class AdmissionGate {
     turnLevel = (int) Math.min(excessNanos / TURN_NANOS_PER_LEVEL, MAX_TURN_LEVEL);
   }
 
+  boolean hasLongTurns() {
+    return turnLevel > 0;
+  }
+
   /**
    * Returns the link to {@code slot} if it is <em>clear</em>: neither end sheds, no router is
    * involved, and it is neither stalled nor limited by its window. Only an input changes that, so

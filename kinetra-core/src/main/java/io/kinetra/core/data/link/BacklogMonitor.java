@@ -23,6 +23,9 @@ final class BacklogMonitor {
   /** Handling one message costs about as much as forwarding this many. */
   private static final int FRAMES_PER_MESSAGE = 3;
 
+  /** A quarter of the default timeout of a request. */
+  private static final long MAX_FIXED_DELAY_NANOS = 500_000_000;
+
   private static final long UNKNOWN = Long.MAX_VALUE / 4;
 
   final ShareController node = new ShareController();
@@ -85,6 +88,12 @@ final class BacklogMonitor {
 
   private long getJitterNanos(long nowNanos) {
     return nowNanos < jitterEndNanos ? jitterNanos : 0;
+  }
+
+  /** Input waits for two turns of a loop that rarely gets a core, however little of it there is. */
+  void setTurnNanos(long turnNanos) {
+    node.fixedDelayNanos = Math.max(0, Math.min(2 * turnNanos, MAX_FIXED_DELAY_NANOS));
+    network.fixedDelayNanos = node.fixedDelayNanos;
   }
 
   /** Ends a turn of the data loop. */

@@ -189,9 +189,9 @@ public final class LinkLayer implements Loop {
     return table.isShedding(table.getState().selfSlot());
   }
 
-  /** Returns whether input queues in front of this node, or of its machine's routers. */
+  /** Returns whether input queues in front of this node, its core or its machine's routers. */
   public boolean isInputQueued() {
-    return table.backlog.node.isQueued(table.nowNanos) || selector.isLocalRouterQueued();
+    return table.backlog.node.isQueued(table.nowNanos) || gate.hasLongTurns() || selector.isLocalRouterQueued();
   }
 
   /** Returns whether datagrams queue between this node and all other machines. */
@@ -212,6 +212,7 @@ public final class LinkLayer implements Loop {
   public void setTurnNanos(long turnNanos) {
     beginInput(table.nowNanos);
     gate.setTurnNanos(turnNanos);
+    table.backlog.setTurnNanos(turnNanos);
     endInput();
   }
 

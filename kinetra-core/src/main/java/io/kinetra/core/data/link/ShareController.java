@@ -41,6 +41,9 @@ final class ShareController {
 
   final AdmitShare share = new AdmitShare();
 
+  /** The part of each delay that no share can remove. */
+  long fixedDelayNanos;
+
   private double reserve = MAX_RESERVE;
 
   private long intervalStartNanos;
@@ -83,20 +86,21 @@ final class ShareController {
   }
 
   private double computeStep(long elapsedNanos) {
-    excessNanos = minDelayNanos > TARGET_NANOS ? excessNanos + elapsedNanos : 0;
+    long targetNanos = TARGET_NANOS + fixedDelayNanos;
+    excessNanos = minDelayNanos > targetNanos ? excessNanos + elapsedNanos : 0;
     if (minDelayNanos == 0) {
       emptyIntervalCount = Math.min(emptyIntervalCount + 1, CAUTIOUS_INTERVAL_COUNT + MAX_RISE);
       return -Math.max(1, emptyIntervalCount - CAUTIOUS_INTERVAL_COUNT);
     }
     emptyIntervalCount = 0;
     double trend = (double) (minDelayNanos - referenceDelayNanos) / elapsedNanos;
-    double maxTrend = lastDelayNanos > TARGET_NANOS ? MAX_TREND : MAX_FIRST_TREND;
+    double maxTrend = lastDelayNanos > targetNanos ? MAX_TREND : MAX_FIRST_TREND;
     // A queue that is offered r times its capacity has the trend 1 - 1/r.
     double excess =
-        trend > 0 && minDelayNanos > TARGET_NANOS
+        trend > 0 && minDelayNanos > targetNanos
             ? -StrictMath.log(1 - Math.min(trend, maxTrend))
             : Math.max(-1, Math.min(trend, 1));
-    double predictedNanos = Math.min(minDelayNanos, MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
+    double predictedNanos = Math.min(Math.max(0, minDelayNanos - fixedDelayNanos), MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
     // The head of a long queue was admitted before the latest steps, and says little about them.
     double weight =
         Math.min(1, (double) REACTION_NANOS / Math.max(1, Math.min(minDelayNanos, excessNanos)));

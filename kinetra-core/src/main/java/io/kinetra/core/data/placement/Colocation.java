@@ -34,7 +34,6 @@ final class Colocation extends DataComponent {
   /** An actor's rates mean something after this long. */
   private static final long MIN_WINDOW_NANOS = 750_000_000;
 
-  private static final int MAX_ANCHOR_CHECKS_PER_ROUND = 2_048;
 
   /** An anchor that has looked for its own anchor this often may be in a cycle, and stays put. */
   private static final int MAX_UNSETTLED_CHECK_COUNT = 3;
@@ -105,7 +104,7 @@ final class Colocation extends DataComponent {
   /** Looks for the anchors that are not on this node, for a share of the actors. */
   void checkAnchors() {
     List<Traffic> tracked = tracker.getTracked();
-    for (int count = Math.min(MAX_ANCHOR_CHECKS_PER_ROUND, tracked.size()); count > 0; count--) {
+    for (int count = Math.min(time.getStepSize(), tracked.size()); count > 0; count--) {
       anchorIndex = anchorIndex + 1 < tracked.size() ? anchorIndex + 1 : 0;
       Traffic traffic = tracked.get(anchorIndex);
       if (traffic.anchor != null && time.getNowNanos() >= traffic.anchorCheckNanos) {

@@ -23,7 +23,7 @@ final class PairTracker {
   private static final long MIN_EDGE_AGE_NANOS = 1_500_000_000;
 
   private static final long DECAY_INTERVAL_NANOS = 8_000_000_000L;
-  private static final int MAX_DECAYS_PER_ROUND = 16_384;
+  private static final int DECAY_STEPS_PER_ROUND = 8;
   private static final int MAX_EDGES_PER_ACTOR = 256;
   private static final int MIN_SAMPLES_PER_SECOND = 2_048;
   private static final int MAX_SAMPLES_PER_SECOND = 65_536;
@@ -118,7 +118,7 @@ final class PairTracker {
   }
 
   /** Adapts the sampling to the message rate, and decays a share of the actors. */
-  void maintain(long nowNanos, int actorCount) {
+  void maintain(long nowNanos, int actorCount, int stepSize) {
     long elapsedNanos = Math.max(1, nowNanos - lastMaintenanceNanos);
     lastMaintenanceNanos = nowNanos;
     targetSampleRate =
@@ -137,7 +137,7 @@ final class PairTracker {
     stride = 1 + (int) (sampledMessageCount * 1e9 / elapsedNanos / sampleRate);
     sampledMessageCount = 0;
     dueDecayCount += tracked.size() * Math.min(1, (double) elapsedNanos / DECAY_INTERVAL_NANOS);
-    dueDecayCount = Math.min(dueDecayCount, MAX_DECAYS_PER_ROUND);
+    dueDecayCount = Math.min(dueDecayCount, DECAY_STEPS_PER_ROUND * stepSize);
     for (; dueDecayCount >= 1 && !tracked.isEmpty(); dueDecayCount--) {
       decayIndex = decayIndex < tracked.size() ? decayIndex : 0;
       if (decay(tracked.get(decayIndex), nowNanos)) {

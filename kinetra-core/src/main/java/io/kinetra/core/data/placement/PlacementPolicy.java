@@ -213,7 +213,7 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
     int actorCount = registrar.getCount();
     WorkCounters work = workCounters.get();
     events.onLoad(nowNanos, work.handlerNanos(), work.handledCount());
-    tracker.maintain(nowNanos, actorCount);
+    tracker.maintain(nowNanos, actorCount, time.getStepSize());
     if (!isEnabled) {
       return;
     }

@@ -3,6 +3,7 @@ package io.kinetra.core.data.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.random.SeededRandom;
 import java.util.List;
@@ -35,7 +36,7 @@ class PairTrackerTest {
     for (int i = 0; i < roundCount; i++) {
       round.run();
       nowNanos += ROUND_NANOS;
-      tracker.maintain(nowNanos, actors.size());
+      tracker.maintain(nowNanos, actors.size(), IncrementalTask.STEP_SIZE);
     }
   }
 
