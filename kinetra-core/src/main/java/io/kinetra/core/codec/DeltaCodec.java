@@ -31,6 +31,20 @@ public final class DeltaCodec {
   /** Edits at equal offsets are good enough if they take at most this part of the length. */
   private static final int ALIGNED_DIVISOR = 8;
 
+  /** Among similar records, near matches can pair each with its neighbor, at an edit for each. */
+  private static final int FIRST_REALIGNMENT_EDIT_COUNT = 32;
+
+  /** The same for edits at equal offsets, where a usual tick should need no search. */
+  private static final int FIRST_ALIGNED_EDIT_COUNT = 128;
+
+  /** A realignment must match for as long as this many of the latest edits together. */
+  private static final int SAMPLE_EDIT_COUNT = 8;
+
+  private static final int MAX_REALIGNMENT_LENGTH = 1_024;
+
+  /** A realignment searches this many bytes to either side for each byte of the edits so far. */
+  private static final int REALIGNMENT_DISTANCE_FACTOR = 4;
+
   private final byte[] base;
   private final byte[] next;
   private int baseIndex;
@@ -40,6 +54,12 @@ public final class DeltaCodec {
   private int insertLength;
 
   private int skipLength;
+
+  // The edits since the last realignment, and where the latest sample of them began.
+  private int editCount;
+  private int realignmentEditCount = FIRST_REALIGNMENT_EDIT_COUNT;
+  private int realignedDeltaLength;
+  private int sampleStartIndex;
 
   /** From the hash of eight bytes to their index in {@code base}; only a far search fills it. */
   private int @Nullable [] anchors;
@@ -149,12 +169,17 @@ public final class DeltaCodec {
   /** A state of fixed layout needs no search, and its holder can then update it in place. */
   private byte @Nullable [] encodeAligned(WireWriter delta) {
     int maxLength = next.length / ALIGNED_DIVISOR;
+    realignmentEditCount = FIRST_ALIGNED_EDIT_COUNT;
     while (delta.getLength() < maxLength) {
       int copyLength = Arrays.mismatch(base, nextIndex, base.length, next, nextIndex, next.length);
       if (copyLength < 0) {
         return delta.toByteArray();
       }
       nextIndex += copyLength;
+      baseIndex = nextIndex;
+      if (tryRealign(delta.getLength())) {
+        return null;
+      }
       int end = nextIndex + 1;
       while (end <= next.length - Integer.BYTES
           && (int) WireWriter.INT.get(next, end) != (int) WireWriter.INT.get(base, end)) {
@@ -178,7 +203,7 @@ public final class DeltaCodec {
       }
       baseIndex += copyLength;
       nextIndex += copyLength;
-      if (!findNearMatch() && !findFarMatch()) {
+      if (!tryRealign(delta.getLength()) && !findNearMatch() && !findFarMatch()) {
         insertLength = next.length - nextIndex;
         skipLength = base.length - baseIndex;
       }
@@ -204,6 +229,49 @@ public final class DeltaCodec {
       delta.writeVarLong(shiftCode - MAX_NIBBLE);
     }
     delta.writeRawBytes(next, nextIndex, insertLength);
+  }
+
+  /**
+   * Counts an edit, and looks for a long match whenever that count has doubled. So its time is
+   * linear in {@code deltaLength}.
+   */
+  private boolean tryRealign(int deltaLength) {
+    if (++editCount == realignmentEditCount - SAMPLE_EDIT_COUNT) {
+      sampleStartIndex = nextIndex;
+    }
+    if (editCount < realignmentEditCount) {
+      return false;
+    }
+    boolean isFound =
+        findLongMatch(
+            Math.min(MAX_REALIGNMENT_LENGTH, nextIndex - sampleStartIndex + Long.BYTES),
+            REALIGNMENT_DISTANCE_FACTOR * (long) (deltaLength - realignedDeltaLength));
+    realignmentEditCount = isFound ? FIRST_REALIGNMENT_EDIT_COUNT : 2 * editCount;
+    if (isFound) {
+      editCount = 0;
+      realignedDeltaLength = deltaLength;
+    }
+    return isFound;
+  }
+
+  /** Looks for the nearest {@code length} equal bytes, without an insertion. */
+  private boolean findLongMatch(int length, long maxDistance) {
+    if (nextIndex + length > next.length) {
+      return false;
+    }
+    long word = (long) WireWriter.LONG.get(next, nextIndex);
+    for (int code = 1; code <= 2 * Math.min(maxDistance, base.length); code++) {
+      int start = baseIndex + (code >>> 1 ^ -(code & 1));
+      if (start >= 0
+          && start + length <= base.length
+          && hasWord(start, word)
+          && Arrays.equals(base, start, start + length, next, nextIndex, nextIndex + length)) {
+        insertLength = 0;
+        skipLength = start - baseIndex;
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Looks for four equal bytes after a short insertion, at most three bytes to either side. */

@@ -2,13 +2,17 @@ package io.kinetra.core.actor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.codec.DeltaCodec;
 import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.InputOutcome;
 import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import java.util.Random;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class InputSessionsTest {
   private static final long NOW_SECONDS = 1_800_000_000;
@@ -34,6 +38,32 @@ class InputSessionsTest {
         new InputHeader(
             InputHeader.Type.OPEN, 0, 1, 1, false, false, null, InputHeader.Origin.ACTOR);
     return sessions.getSenders().openSession(streamId, header, streamId, nowSeconds);
+  }
+
+  @ParameterizedTest
+  @EnumSource(InputHeader.Origin.class)
+  void changesFewEncodedBytesWhenOneOfManySessionsIsUsedOrEnds(InputHeader.Origin origin) {
+    SessionTable table = sessions.getTable(origin);
+    long[] streamIds = new Random(1).longs(4_000).toArray();
+    IntFunction<InputHeader> headers =
+        index -> new InputHeader(InputHeader.Type.OPEN, index, 1, 1, false, false, null, origin);
+    for (int index = 0; index < streamIds.length; index++) {
+      table.openSession(streamIds[index], headers.apply(index), ~streamIds[index], NOW_SECONDS);
+    }
+
+    for (int index = 0; index < streamIds.length; index += 37) {
+      byte[] base = sessions.toBytes();
+      if (index % 2 == 0) {
+        table.openSession(streamIds[index], headers.apply(index), 0, NOW_SECONDS).lastSequence++;
+      } else {
+        table.removeSession(streamIds[index]);
+      }
+      byte[] next = sessions.toBytes();
+
+      byte[] delta = DeltaCodec.encode(base, next);
+      assertThat(delta.length).as("index=%d", index).isLessThan(3_000);
+      assertThat(DeltaCodec.apply(base, delta, next.length)).isEqualTo(next);
+    }
   }
 
   @Test

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.random.SeededRandom;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,5 +140,30 @@ class DeltaCodecTest {
       bytes[index] = (byte) random.nextInt(alphabetSize);
     }
     return bytes;
+  }
+
+  @Test
+  void findsTheShiftOfAQueueOfSimilarRecords() {
+    for (int recordLength : new int[] {16, 40, 200}) {
+      for (int shiftCount : new int[] {1, 10}) {
+        ByteBuffer records = ByteBuffer.allocate(4_010 * recordLength);
+        Random random = new Random(1);
+        for (int offset = 0; offset < records.capacity(); offset += recordLength) {
+          records.putLong(offset, random.nextLong());
+        }
+        int length = 4_000 * recordLength;
+        int shift = shiftCount * recordLength;
+        byte[] base = Arrays.copyOf(records.array(), length);
+        byte[] next = Arrays.copyOfRange(records.array(), shift, shift + length);
+
+        for (byte[][] pair : new byte[][][] {{base, next}, {next, base}}) {
+          byte[] delta = DeltaCodec.encode(pair[0], pair[1]);
+          assertThat(delta.length)
+              .as("recordLength=%d shift=%d", recordLength, shift)
+              .isLessThan(2_000);
+          assertThat(DeltaCodec.apply(pair[0], delta, length)).isEqualTo(pair[1]);
+        }
+      }
+    }
   }
 }
