@@ -73,7 +73,9 @@ final class MemberComparison {
             ? Math.max(quorumReportNanos, minorityReportNanos)
             : quorumReportNanos;
     // Each member repeats its report twice in that time.
-    return !hasRelay && nowNanos - betterReportNanos < 2 * config.getRenewNanos() && Quorums.isQuorum(view, voter -> !unknownSlots.get(voter))
+    return !hasRelay
+            && nowNanos - betterReportNanos < 2 * config.getRenewNanos()
+            && Quorums.isQuorum(view, voter -> !unknownSlots.get(voter))
         ? Impairment.DATA_PATHS
         : Impairment.NONE;
   }

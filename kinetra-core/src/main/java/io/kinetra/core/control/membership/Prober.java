@@ -210,7 +210,8 @@ final class Prober {
       if (areAcksSlow() && !isFirstAnswered) {
         health.recordSymptom(Symptom.LOSS);
       }
-      slowAckCount = isFirstAnswered && probe.age > 1 ? Math.min(slowAckCount + 1, SLOW_ACK_RUN_LENGTH) : 0;
+      slowAckCount =
+          isFirstAnswered && probe.age > 1 ? Math.min(slowAckCount + 1, SLOW_ACK_RUN_LENGTH) : 0;
     }
     if (helperSlot >= 0 && probe.age > 1) {
       lastSuccessfulHelper = helperSlot;

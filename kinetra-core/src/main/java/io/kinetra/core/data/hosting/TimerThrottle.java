@@ -96,7 +96,7 @@ final class TimerThrottle extends DataComponent {
     observedNanos += elapsedNanos;
     inputCount += mailboxes.releasedCount - lastReleasedCount;
     lastReleasedCount = mailboxes.releasedCount;
-    updateLimit(Math.min(elapsedNanos, MAX_INTERVAL_NANOS));
+    updateLimit((double) Math.min(elapsedNanos, MAX_INTERVAL_NANOS));
     double decay = SMOOTHING_NANOS / (SMOOTHING_NANOS + elapsedNanos);
     timerInputCount *= decay;
     timerNanos *= decay;
@@ -104,16 +104,17 @@ final class TimerThrottle extends DataComponent {
     observedNanos *= decay;
   }
 
-  private void updateLimit(long elapsedNanos) {
+  private void updateLimit(double elapsedNanos) {
     double actualNanos = observedNanos / (1 + timerInputCount);
     if (areTimersTheLoad()) {
       debtEndNanos = nanosPerInput == 0 ? time.getNowNanos() : debtEndNanos;
       nanosPerInput =
           (long)
               Math.min(
-                  Math.max(nanosPerInput, actualNanos) * (1 + elapsedNanos / DECREASE_NANOS),
+                  Math.max((double) nanosPerInput, actualNanos)
+                      * (1 + elapsedNanos / DECREASE_NANOS),
                   observedNanos / (1 + MIN_INPUT_SHARE * Math.max(inputCount, timerInputCount)));
-    } else if (MAX_LIMIT_RATIO * nanosPerInput > actualNanos) {
+    } else if (MAX_LIMIT_RATIO * (double) nanosPerInput > actualNanos) {
       nanosPerInput = (long) (nanosPerInput / (1 + elapsedNanos / INCREASE_NANOS));
     } else {
       nanosPerInput = 0;

@@ -191,7 +191,9 @@ public final class LinkLayer implements Loop {
 
   /** Returns whether input queues in front of this node, its core or its machine's routers. */
   public boolean isInputQueued() {
-    return table.backlog.node.isQueued(table.nowNanos) || gate.hasLongTurns() || selector.isLocalRouterQueued();
+    return table.backlog.node.isQueued(table.nowNanos)
+        || gate.hasLongTurns()
+        || selector.isLocalRouterQueued();
   }
 
   /** Returns whether datagrams queue between this node and all other machines. */

@@ -100,7 +100,9 @@ final class ShareController {
         trend > 0 && minDelayNanos > targetNanos
             ? -StrictMath.log(1 - Math.min(trend, maxTrend))
             : Math.max(-1, Math.min(trend, 1));
-    double predictedNanos = Math.min(Math.max(0, minDelayNanos - fixedDelayNanos), MAX_COUNTED_NANOS) + excess * HORIZON_NANOS;
+    double predictedNanos =
+        Math.min(Math.max(0, minDelayNanos - fixedDelayNanos), MAX_COUNTED_NANOS)
+            + excess * HORIZON_NANOS;
     // The head of a long queue was admitted before the latest steps, and says little about them.
     double weight =
         Math.min(1, (double) REACTION_NANOS / Math.max(1, Math.min(minDelayNanos, excessNanos)));

@@ -34,7 +34,6 @@ final class Colocation extends DataComponent {
   /** An actor's rates mean something after this long. */
   private static final long MIN_WINDOW_NANOS = 750_000_000;
 
-
   /** An anchor that has looked for its own anchor this often may be in a cycle, and stays put. */
   private static final int MAX_UNSETTLED_CHECK_COUNT = 3;
 

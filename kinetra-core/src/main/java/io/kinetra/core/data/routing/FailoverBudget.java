@@ -83,7 +83,9 @@ final class FailoverBudget extends DataComponent {
       return false;
     }
     long intervalNanos =
-        1_000_000_000L * cluster.getView().getMemberCount() / (isCreation ? CREATION_RATE : CALL_RATE);
+        1_000_000_000L
+            * cluster.getView().getMemberCount()
+            / (isCreation ? CREATION_RATE : CALL_RATE);
     pacedNanosBySlot.put(slot, Math.max(pacedNanos, nowNanos - BURST_NANOS) + intervalNanos);
     return true;
   }

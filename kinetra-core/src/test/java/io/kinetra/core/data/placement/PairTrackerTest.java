@@ -3,8 +3,8 @@ package io.kinetra.core.data.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.random.SeededRandom;
 import java.util.List;
 import java.util.Map;
