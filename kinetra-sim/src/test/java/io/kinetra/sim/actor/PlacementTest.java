@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.StopReason;
+import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.Selection;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.EventLog;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -89,6 +92,31 @@ class PlacementTest {
           .isLessThan(500);
       for (int i = 0; i < refs.size(); i += 30) {
         assertThat(ledger.getLatestActor(refs.get(i)).values).containsExactly(1L, 2L);
+      }
+    }
+  }
+
+  /** Node 0 answers too late for a move, and is the primary of some member of most groups. */
+  @Test
+  void splitsNoGroupThatASlowPrimaryDelays() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).setSpareNodeCount(1).start()) {
+      List<List<ActorRef<Command, Long>>> groups = new ArrayList<>();
+      for (int index = 0; index < 120; index++) {
+        List<ActorRef<Command, Long>> group =
+            ledger.createOn(cluster, index % 4, "match" + index + "-", 4);
+        group.subList(1, 4).forEach(member -> placeNear(cluster, member, group.get(0)));
+        groups.add(group);
+      }
+      assertThat(countMoves(cluster.runFor(Duration.ofSeconds(2)))).isZero();
+      cluster.inject(new FaultEffect.Delay(200_000_000, 0, Selection.ofNodes(0), Selection.ALL));
+
+      cluster.restart(4).runFor(Duration.ofSeconds(30));
+
+      assertThat(getActorCounts(cluster).get(4)).isPositive();
+      for (List<ActorRef<Command, Long>> group : groups) {
+        assertThat(group.stream().map(ref -> ledger.findActors(ref).size()).distinct())
+            .as("the numbers of activations in group=%s", group)
+            .hasSize(1);
       }
     }
   }

@@ -57,6 +57,9 @@ final class OutboundMigration {
   /** The checks of PREPARING that have yet to pass. */
   int preparationCount;
 
+  /** The moves for whose checks this one waits too, or null. */
+  @Nullable MoveGroup group;
+
   /** Whether a timer will look for buffered requests that have waited too long. */
   boolean isExpiryScheduled;
 

@@ -21,6 +21,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +157,23 @@ public final class OutboundMigrations extends DataComponent {
     startMove(migration, targetSlot, preparationTimeoutNanos);
   }
 
+  /** Like {@link #startMove} for each of {@code actors}; if one is postponed, all are. */
+  public <T extends MovableActor> void startGroupMove(
+      List<T> actors,
+      int targetSlot,
+      MoveCause cause,
+      HandOverRequest request,
+      long preparationTimeoutNanos,
+      BiConsumer<T, MoveResult> listener) {
+    MoveGroup group = new MoveGroup(actors.size());
+    for (T actor : actors) {
+      OutboundMigration migration = new OutboundMigration(actor, cause, request);
+      migration.listener = result -> listener.accept(actor, result);
+      migration.group = group;
+      startMove(migration, targetSlot, preparationTimeoutNanos);
+    }
+  }
+
   void startMove(OutboundMigration migration, int targetSlot, long preparationTimeoutNanos) {
     MovableActor actor = migration.actor;
     if (actor.migration != null) {
@@ -182,7 +200,18 @@ public final class OutboundMigrations extends DataComponent {
   }
 
   private void completePreparation(OutboundMigration migration) {
-    if (--migration.preparationCount == 0 && migration.phase == Phase.PREPARING) {
+    if (--migration.preparationCount > 0) {
+      return;
+    }
+    if (migration.group == null) {
+      addPrepared(migration);
+    } else {
+      migration.group.addPrepared(migration).forEach(this::addPrepared);
+    }
+  }
+
+  private void addPrepared(OutboundMigration migration) {
+    if (migration.phase == Phase.PREPARING) {
       migration.timer.cancel();
       if (migration.isFinal()) {
         prepared.addFirst(migration);

@@ -72,12 +72,10 @@ final class Donor extends DataComponent {
           && group.stream().allMatch(actor -> mover.canMove(actor, slot))
           && (cluster.getState().isOnOwnMachine(slot)
               || group.stream().noneMatch(isHeldByMachine))) {
-        for (PlacedActor actor : group) {
-          if (isRelief) {
-            mover.startReliefMove(actor, slot);
-          } else {
-            mover.startMove(actor, slot, MoveCause.LOAD);
-          }
+        if (isRelief) {
+          mover.startReliefMoves(group, slot);
+        } else {
+          mover.startMoves(group, slot, MoveCause.LOAD);
         }
         cost += groupCost;
         idleAllowance -= idleCount;

@@ -11,6 +11,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.View;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 
 /** Starts the moves that the rules choose, if they are safe now and within the budget. */
 final class Mover extends DataComponent {
@@ -109,24 +110,36 @@ final class Mover extends DataComponent {
 
   /** Starts a move that {@link #canMove} has allowed. */
   void startMove(PlacedActor actor, int slot, MoveCause cause) {
-    budget.spend();
-    requestMove(actor, slot, cause, REQUEST, PREPARATION_TIMEOUT_NANOS);
+    startMoves(List.of(actor), slot, cause);
   }
 
-  /** Like {@link #startMove}, with the timeouts for a saturated loop. */
-  void startReliefMove(PlacedActor actor, int slot) {
-    budget.spend();
-    requestMove(actor, slot, MoveCause.LOAD, BUSY_REQUEST, RELIEF_PREPARATION_TIMEOUT_NANOS);
+  /** Starts the moves of {@code actors}, which {@link #canMove} has allowed, as one group. */
+  void startMoves(List<PlacedActor> actors, int slot, MoveCause cause) {
+    actors.forEach(unused -> budget.spend());
+    outbound.startGroupMove(
+        actors, slot, cause, REQUEST, PREPARATION_TIMEOUT_NANOS, this::handleResult);
+  }
+
+  /** Like {@link #startMoves}, with the timeouts for a saturated loop. */
+  void startReliefMoves(List<PlacedActor> actors, int slot) {
+    actors.forEach(unused -> budget.spend());
+    outbound.startGroupMove(
+        actors,
+        slot,
+        MoveCause.LOAD,
+        BUSY_REQUEST,
+        RELIEF_PREPARATION_TIMEOUT_NANOS,
+        this::handleResult);
   }
 
   void startCanaryMove(PlacedActor actor, int slot) {
-    requestMove(actor, slot, MoveCause.LOAD, BUSY_REQUEST, PREPARATION_TIMEOUT_NANOS);
-  }
-
-  private void requestMove(
-      PlacedActor actor, int slot, MoveCause cause, HandOverRequest request, long timeoutNanos) {
-    outbound.startMove(
-        actor, slot, cause, request, timeoutNanos, result -> handleResult(actor, result));
+    outbound.startGroupMove(
+        List.of(actor),
+        slot,
+        MoveCause.LOAD,
+        BUSY_REQUEST,
+        PREPARATION_TIMEOUT_NANOS,
+        this::handleResult);
   }
 
   private void handleResult(PlacedActor actor, MoveResult result) {

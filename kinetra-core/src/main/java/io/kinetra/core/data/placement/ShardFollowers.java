@@ -109,7 +109,7 @@ final class ShardFollowers extends DataComponent {
       List<PlacedActor> group = mover.canMove(actor, slot) ? groups.takeGroup(actor) : List.of();
       if (group.isEmpty() || isHubOfMovableGroup(actor, group)) {
         if (group.stream().allMatch(member -> mover.canMove(member, slot))) {
-          group.forEach(member -> mover.startMove(member, slot, MoveCause.LOAD));
+          mover.startMoves(group, slot, MoveCause.LOAD);
         }
         // Even a move that has started may be postponed.
         followers.enqueue(new Follower(actor, nowNanos + RETRY_NANOS));
