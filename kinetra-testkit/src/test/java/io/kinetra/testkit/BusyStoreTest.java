@@ -13,6 +13,7 @@ import io.kinetra.store.CheckpointStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BusyStoreTest {
   private final ScriptedCluster actors = new ScriptedCluster();
   private final Set<String> createdNames = new HashSet<>();
-  private final Set<String> startedNames = new HashSet<>();
+  private final Set<String> startedNames = new LinkedHashSet<>();
   private final List<Outcome<?>> failures = new ArrayList<>();
   private int nextIndex;
 
@@ -110,6 +111,52 @@ class BusyStoreTest {
     actors.cluster.runUntil(
         "all starts", Duration.ofMinutes(4), () -> startedNames.size() == 12_000);
     assertThat(actors.deadLetters).isEmpty();
+  }
+
+  @Test
+  void savesAnAwaitedChangeAheadOfTheRowsOfATakeover() {
+    actors.definition = actors.definition.withReplication();
+    startCluster(200);
+    actors.cluster.execute(0, system -> createActors(system, 6_000, Placement.PRIMARY));
+    actors.runSeconds(90);
+    startedNames.clear();
+    actors.cluster.kill(2);
+    actors.cluster.runUntil(
+        "the takeover", Duration.ofSeconds(15), () -> startedNames.size() > 1_500);
+    actors.startScript = context -> {};
+    actors.ask("wallet", CREDIT);
+    // Its own write of the takeover is still waiting.
+    actors.ask(List.copyOf(startedNames).get(1_400), CREDIT);
+  }
+
+  /** The store stays down for the others, so only the host's own reports can tell of the loss. */
+  @Test
+  void restartsTheActorsOfAHostThatWasEvictedDuringAnOutage() {
+    actors.definition = actors.definition.withRestartAfterHostLoss();
+    startCluster(100_000);
+    actors.cluster.execute(2, system -> createActors(system, 1_000, Placement.LOCAL));
+    actors.runSeconds(3);
+    long lostCount = createdNames.stream().filter(name -> actors.findHost(name) == 2).count();
+    actors.store.isDown = true;
+    actors.cluster.isolate(2);
+    actors.runSeconds(15);
+    // These starts fail, but the host can then no longer reclaim the names.
+    createdNames.forEach(name -> actors.tell(name, context -> {}));
+    actors.runSeconds(40);
+    actors.cluster.heal().runUntilConverged(Duration.ofSeconds(30));
+    actors.runSeconds(1);
+    assertThat(actors.stopReasons).contains(StopReason.LOST);
+    startedNames.clear();
+    actors.store.pollListener =
+        poll -> {
+          if (actors.cluster.findNode(poll.host()) != 2) {
+            throw new IllegalStateException("the poll of host=" + poll.host() + " fails");
+          }
+        };
+    actors.store.isDown = false;
+    actors.cluster.runUntil(
+        "the restarts", Duration.ofSeconds(10), () -> startedNames.size() == lostCount);
+    assertThat(lostCount).isGreaterThan(300);
   }
 
   @Test
