@@ -59,7 +59,7 @@ A hot name is not treated much worse. It is the only one that a caller tries oft
 the share of requests falls to almost nothing. In the same state, redirected requests run out of time and links stall, and both are reported as `unavailable`. The fleet's P5 violations fell into the first
 gathering of all matches, while the JVMs were cold. One cause needed no overload of its own: a request whose start was passed on was refused if another node won the name. It is now returned first, as one-way messages were.
 
-**Open:** [a machine that its own ticks saturate](../scenarios/regressions/saturated-machine.yaml) fails S7 with `automatic`, in 6 of 8 seeds; one run with `explicit` passed. So did one before these changes, with 8 evictions instead of 4. Its reports keep each view from settling, so no actor moves.
+**Since [fixed](timer-backpressure.md):** [a machine that its own ticks saturate](../scenarios/regressions/saturated-machine.yaml) fails S7 with `automatic`, in 6 of 8 seeds; one run with `explicit` passed. So did one before these changes, with 8 evictions instead of 4. Its reports keep each view from settling, so no actor moves.
 
 | Tried | Result |
 |---|---|

@@ -1,4 +1,6 @@
-# Crowded machines evict their routers (F84, F90; open)
+# Crowded machines evict their routers (F84, F90)
+
+The evictions have since been [fixed](timer-backpressure.md), and the schedule is in `scenarios/regressions`.
 
 **Found by** runs on 40 machines, and shown by `open-failures/crowded-machines.yaml`: 30 nodes share each core, and ticks and one-way messages alone are twice the capacity.
 
