@@ -30,7 +30,6 @@ final class Donor extends DataComponent {
     /** A group with a lower cost for each of its actors is idle. */
     final long minActiveCost;
 
-    final Groups groups = new Groups(registrar::find, time.getNowNanos());
     int idleAllowance;
     long cost;
     int actorCount;
@@ -50,15 +49,14 @@ final class Donor extends DataComponent {
       idleAllowance = maxIdleCount;
     }
 
-    void addGroups(List<? extends PlacedActor> sample, IntPredicate primaryFilter) {
-      for (PlacedActor actor : sample) {
-        if (cost + LoadMeter.COST_PER_ACTOR > maxCost
-            || groups.getTakenCount() >= SAMPLE_SIZE
-            || !mover.canStartMoves()) {
+    /** Adds those of {@code groups} whose hub has a primary that passes {@code primaryFilter}. */
+    void addGroups(List<List<PlacedActor>> groups, IntPredicate primaryFilter) {
+      for (List<PlacedActor> group : groups) {
+        if (cost + LoadMeter.COST_PER_ACTOR > maxCost || !mover.canStartMoves()) {
           return;
         }
-        if (primaryFilter.test(cluster.getPrimary(actor.getKey()))) {
-          tryAdd(groups.takeGroup(actor));
+        if (primaryFilter.test(cluster.getPrimary(group.get(0).getKey()))) {
+          tryAdd(group);
         }
       }
     }
@@ -106,9 +104,9 @@ final class Donor extends DataComponent {
   }
 
   /**
-   * Starts to move groups that cost at most {@code maxCost} together; returns their load. Actors
-   * whose primary is the target go first, because callers then reach them in one hop, and those
-   * whose primary is this node go last.
+   * Starts to move groups that cost at most {@code maxCost} together; returns their load. Those
+   * whose hub's primary is the target go first, because callers then reach them in one hop, and
+   * those for which it is this node go last.
    *
    * @param isRelief whether this node's loop is saturated
    */
@@ -120,14 +118,31 @@ final class Donor extends DataComponent {
         || cluster.getTransitions().isGaining(slot, 0)) {
       return Load.NONE;
     }
-    List<? extends PlacedActor> sample = registrar.listSample(random.nextInt(), SAMPLE_SIZE);
+    List<List<PlacedActor>> sample = sampleGroups();
     Donation donation = new Donation(slot, maxCost, maxIdleCount, isRelief);
     donation.addGroups(sample, primary -> primary == slot);
-    if (donation.actorCount == 0 && !cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
-      donation.addGroups(sample, primary -> primary != cluster.getSelfSlot());
-      donation.addGroups(sample, primary -> true);
+    if ((isRelief || donation.actorCount == 0)
+        && !cluster.getTransitions().isGaining(slot, ARRIVAL_NANOS)) {
+      int selfSlot = cluster.getSelfSlot();
+      donation.addGroups(sample, primary -> primary != slot && primary != selfSlot);
+      donation.addGroups(sample, primary -> primary == selfSlot);
     }
     return new Load(donation.cost, donation.actorCount);
+  }
+
+  private List<List<PlacedActor>> sampleGroups() {
+    Groups groups = new Groups(registrar::find, time.getNowNanos());
+    List<List<PlacedActor>> sample = new ArrayList<>();
+    for (PlacedActor actor : registrar.listSample(random.nextInt(), SAMPLE_SIZE)) {
+      if (groups.getTakenCount() >= SAMPLE_SIZE) {
+        break;
+      }
+      List<PlacedActor> group = groups.takeGroup(actor);
+      if (!group.isEmpty()) {
+        sample.add(group);
+      }
+    }
+    return sample;
   }
 
   /** Moves the busiest groups of each kind to a member that a deploy has just restarted. */
