@@ -173,7 +173,9 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       balancer.handleTransfer(nowNanos, slot, transfer.moved());
     } else if (message instanceof LoadReport report
         && exchange.isPeer(slot)
-        && mover.isClusterStable()) {
+        && mover.isClusterStable()
+        && !starts.isRestarting()) {
+      // During restarts, the smoothed loads differ by how early each member's began.
       balancer.handleReport(nowNanos, slot, report);
     }
   }

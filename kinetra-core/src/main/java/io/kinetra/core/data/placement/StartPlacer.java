@@ -113,8 +113,12 @@ public final class StartPlacer extends DataComponent {
   }
 
   private boolean hasRestarted(PlacedActor actor) {
-    return actor.getFencingToken() >= firstRestartToken
-        && time.getNowNanos() < getFailoverNanos() + RESTART_PERIOD_NANOS;
+    return actor.getFencingToken() >= firstRestartToken && isRestarting();
+  }
+
+  /** Returns whether the names of the last lost members may still be starting. */
+  boolean isRestarting() {
+    return time.getNowNanos() < getFailoverNanos() + RESTART_PERIOD_NANOS;
   }
 
   void handleView(ShardTable previous) {
