@@ -15,4 +15,4 @@ once that callback has run, and each mutable field that neither the snapshot nor
 
 **Test.** `SnapshotReplayTest`.
 
-**Cost.** A true difference after such a snapshot is inconclusive too. Its two outputs are still printed, and a replay from the actor's start decides.
+**Cost.** A true difference after such a snapshot is inconclusive too. A replay from the actor's start decides.

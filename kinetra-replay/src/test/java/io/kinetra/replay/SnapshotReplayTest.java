@@ -13,6 +13,10 @@ import io.kinetra.recording.ActorSegment;
 import io.kinetra.replay.actor.ActorReplay;
 import io.kinetra.replay.actor.ActorReport;
 import io.kinetra.replay.source.RecordingSet;
+import io.kinetra.store.DurableActor;
+import io.kinetra.store.DurableContext;
+import io.kinetra.store.DurableKind;
+import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.trace.ActorSelector;
 import io.kinetra.trace.Period;
 import io.kinetra.verify.report.Verdict;
@@ -110,8 +114,11 @@ class SnapshotReplayTest {
   }
 
   private static Application createApplication(Supplier<Actor<Long, Long>> factory) {
-    ActorKind<Long, Long> kind =
-        ActorKind.of("game", Codecs.LONG, Codecs.LONG, factory).withActivationOnDemand();
+    return createApplication(
+        ActorKind.of("game", Codecs.LONG, Codecs.LONG, factory).withActivationOnDemand());
+  }
+
+  private static Application createApplication(ActorKind<Long, Long> kind) {
     return builder ->
         builder
             .addKind(kind)
@@ -158,6 +165,35 @@ class SnapshotReplayTest {
     deleteEarlySegments();
 
     ActorReport report = replay(ListField::new, LATE_PERIOD);
+
+    assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).contains("fields [history]");
+  }
+
+  private static final class DurableListField implements DurableActor<Long, Long, Long> {
+    private final List<Long> history = new ArrayList<>();
+
+    @Override
+    public void onMessage(
+        DurableContext<Long, Long, Long> context, Long message, Reply<Long> reply) {
+      history.add(message);
+      reply.send((long) history.size());
+    }
+  }
+
+  @Test
+  void namesAFieldOfADurableActor() throws IOException {
+    Application application =
+        createApplication(
+            DurableKind.of(
+                    "game", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, DurableListField::new)
+                .toKind());
+    Recordings.record(directory, SCENARIO, application, new InMemoryCheckpointStore());
+    deleteEarlySegments();
+
+    ActorReport report =
+        new ActorReplay(List.of(application), new ActorSelector("g"))
+            .run(List.of(directory), LATE_PERIOD);
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(report.toText()).contains("fields [history]");

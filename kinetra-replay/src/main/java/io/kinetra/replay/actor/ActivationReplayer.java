@@ -269,9 +269,7 @@ final class ActivationReplayer {
     }
     if (isInPeriod()) {
       result.addUncompared("A step differs, but " + assumption + ".");
-      difference
-          .lines()
-          .forEach(line -> result.notes.add("Step #" + (inputCount - 1) + ", " + line));
+      result.notes.add("The first one that differs is step #" + (inputCount - 1) + ".");
     }
     interrupt("they follow a difference, and " + assumption);
     return true;

@@ -43,7 +43,7 @@ final class OmittedFields {
     }
     Object view = actor.getStateView();
     return ActorFields.listInstanceFields(view.getClass()).stream()
-        .filter(field -> field.getName().equals("actor"))
+        .filter(field -> field.getName().equals("fields"))
         .map(field -> ActorFields.readField(field, view))
         .filter(Objects::nonNull)
         .findFirst()
