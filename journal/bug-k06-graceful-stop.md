@@ -26,8 +26,7 @@ a node may exit before it installs that view, its `hint` is written in the backg
 
 **Wrong guess.** A sweep that began with `runUntil` passed almost everywhere without the fix, because one of its steps skips most of the window.
 
-**Open.** Nodes still disagree if the missed view adds or removes a member. In `open-failures/crash-after-stop-with-timeout.yaml`, a host crashes after the restart, before the final states are in the store.
-The survivors' proof is only in memory, so it ends with that generation. A fix must store it with the states; it was not attempted.
+**Open.** Nodes still disagree if the missed view adds or removes a member. [Five further schedules](bug-survivors-counted-as-failed.md) were fixed later.
 
 ## Both fixes
 

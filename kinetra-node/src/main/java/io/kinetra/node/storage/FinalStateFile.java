@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * The replicated states that a stopped node could not write to the store. Each entry is its length
  * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
  * 0.4.0 neither writes nor reads those after the state. The file {@code final_view} has one such
- * entry: the format byte, the number and the total length of the states, and their {@link
- * FinalView}.
+ * entry: the format byte, the number and the total length of the states, their {@link
+ * FinalView}, and the records without a state, which release 0.4.0 would take for empty states.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -78,29 +78,46 @@ final class FinalStateFile {
     List<FinalState> states = readEntries(file, FinalStateFile::decodeEntry);
     // Release 0.4.0 may have replaced the states, with shorter entries.
     int count = incompleteFiles.contains(file) ? -1 : states.size();
-    List<Optional<FinalView>> views =
+    List<List<FinalState>> viewEntries =
         readEntries(
             viewFile,
             entry ->
                 entry.readVarInt() == count && entry.readLong() == file.toFile().length()
-                    ? Optional.of(FinalView.read(entry))
-                    : Optional.empty());
+                    ? decodeView(entry)
+                    : List.of());
     try {
       if (Files.exists(viewFile)) {
         byte[] content = Files.readAllBytes(viewFile);
         Files.delete(viewFile);
         deletedView = content;
         directorySyncer.sync();
-        views.forEach(view -> states.replaceAll(state -> state.withView(view.orElse(null))));
-        if (count == 0) {
-          views.forEach(view -> view.map(FinalState::ofView).ifPresent(states::add));
-        }
+        viewEntries.forEach(stateless -> addView(states, stateless));
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot delete {}, so the node does not use it: {}", viewFile, e.toString());
     }
     states.addAll(readEntries(unreadFile, FinalStateFile::decodeEntry));
     return states;
+  }
+
+  /** Returns the result of {@link FinalState#ofView}, and then the records without a state. */
+  private static List<FinalState> decodeView(WireReader entry) {
+    List<FinalState> stateless = new ArrayList<>(List.of(FinalState.ofView(FinalView.read(entry))));
+    while (entry.getRemaining() > 0) {
+      stateless.add(decodeEntry(entry));
+    }
+    return stateless;
+  }
+
+  /** {@code stateless} is a result of {@link #decodeView}, or empty if the view is void. */
+  private static void addView(List<FinalState> states, List<FinalState> stateless) {
+    if (!stateless.isEmpty()) {
+      states.addAll(stateless.subList(1, stateless.size()));
+      states.replaceAll(state -> state.withView(stateless.get(0).view()));
+      if (states.isEmpty()) {
+        states.add(stateless.get(0));
+      }
+    }
   }
 
   /** Must precede the first copy that this process gets. */
@@ -197,7 +214,12 @@ final class FinalStateFile {
       appendEntries(
           viewFile,
           List.of(view),
-          (value, entry) -> value.write(entry.writeVarLong(stateCount).writeLong(length)));
+          (value, entry) -> {
+            value.write(entry.writeVarLong(stateCount).writeLong(length));
+            states.stream()
+                .filter(state -> state.hasRecord() && !state.hasState())
+                .forEach(state -> encodeEntry(state, entry));
+          });
     }
   }
 
@@ -229,6 +251,7 @@ final class FinalStateFile {
     if (last != null) {
       entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
     }
+    entry.writeSignedVarLong(remnant.otherHeirSlot());
   }
 
   private static <T> Optional<T> tryDecode(
@@ -259,9 +282,10 @@ final class FinalStateFile {
         hasMore && entry.readBoolean()
             ? new LastWrite(entry.readInt(), entry.readVarLong(), entry.readBytes())
             : null;
+    int otherHeirSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        clusterId, store, null, new Remnant(key, record, source, /* isResumable= */ false, last));
+        clusterId, store, null, new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -63,7 +63,7 @@ class DataDirectoryTest {
             new ReplicaRecord(2, 3, metadata, new byte[8]),
             source,
             /* isResumable= */ false,
-            source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null));
+            source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null, /* otherHeirSlot= */ 8));
   }
 
   @Test
@@ -153,6 +153,25 @@ class DataDirectoryTest {
           .singleElement()
           .matches(state -> !state.hasState() && state.view().address().equals(view.address()));
       assertThat(directory.readFinalStates(List.of())).isEmpty();
+    }
+  }
+
+  /** Release 0.4.0 would take such a record in {@code final_states} for an empty state. */
+  @Test
+  void keepsARecordWithoutAStateOnlyWithTheView() throws IOException {
+    FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
+    FinalState state = createFinalState("c0", Remnant.Source.KEEPER).withView(view);
+    byte[] metadata = new CopyHeader(CopyHeader.Use.DISCARD, 0).encode();
+    ReplicaRecord record = new ReplicaRecord(2, 4, metadata, new byte[0]);
+    Remnant moved = new Remnant(ActorKey.of("counter", "moved"), record, Remnant.Source.TAKER);
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(state, new FinalState(1, LastStore.NONE, view, moved)));
+
+      assertThat(directory.readFinalStates(List.of()))
+          .allMatch(entry -> entry.view() != null)
+          .map(entry -> entry.remnant().getUse() + " " + entry.remnant().otherHeirSlot())
+          .containsExactly("CONTINUE 8", "DISCARD -1");
+      assertThat(directory.readFinalStates(List.of())).singleElement().matches(FinalState::hasState);
     }
   }
 

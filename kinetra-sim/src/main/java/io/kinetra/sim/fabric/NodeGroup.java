@@ -22,7 +22,6 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
   private DrainBarrier barrier = new DrainBarrier(1, this, this);
   private @Nullable DiskState pendingRestart;
   private boolean isLeaving;
-  private boolean hasTimeout;
   private @Nullable DrainFailure drainFailure;
 
   void addNode(SimulatedNode node) {
@@ -37,7 +36,6 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
     }
     pendingRestart = null;
     isLeaving = false;
-    hasTimeout = false;
     barrier = new DrainBarrier(nodes.size(), this, this);
     nodes.forEach(node -> node.start(diskState));
   }
@@ -67,15 +65,10 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
     }
   }
 
-  /** Makes the draining process write its final states when it exits, by {@code timeNanos}. */
+  /** Makes the draining process exit by {@code timeNanos}. */
   void scheduleTimeout(long timeNanos) {
-    hasTimeout = true;
     int startCount = nodes.get(0).getStartCount();
     nodes.get(0).schedule(timeNanos, () -> expireTimeout(startCount));
-  }
-
-  boolean hasTimeout() {
-    return hasTimeout;
   }
 
   private void expireTimeout(int startCount) {

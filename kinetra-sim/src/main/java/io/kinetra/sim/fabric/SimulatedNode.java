@@ -183,9 +183,7 @@ public final class SimulatedNode {
   void completeLeave(SimulatedProcess leaver) {
     if (process == leaver) {
       fabric.getSoftware().onGracefulStop(leaver);
-      if (group.hasTimeout()) {
-        writeFinalStates(leaver);
-      }
+      writeFinalStates(leaver);
       endProcess(ProcessEvent.STOP);
       group.handleLeft(this);
     }

@@ -21,9 +21,6 @@ final class FinalStateCollector {
   private final FinalView finalView;
   private final List<FinalState> states = new ArrayList<>();
 
-  /** A record without a state is left out, but one that says "discard" would outrank others. */
-  private boolean isComplete = true;
-
   FinalStateCollector(
       long clusterId,
       View lastView,
@@ -43,10 +40,12 @@ final class FinalStateCollector {
         guard.findRefusal() != null);
   }
 
-  /** A host keeps the row complete while a holder lacks the kind. */
+  /**
+   * A host keeps the row complete while a holder lacks the kind. A record that says "discard" has
+   * no state, but keeps the older copies of a moved actor from passing as proven.
+   */
   void addRemnant(Remnant remnant) {
-    isComplete &= remnant.getUse() != CopyHeader.Use.DISCARD;
-    if (remnant.hasState() && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
+    if (remnant.getUse() != CopyHeader.Use.IN_STORE && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
       states.add(new FinalState(clusterId, store, finalView, remnant));
     }
   }
@@ -69,20 +68,18 @@ final class FinalStateCollector {
             (key, record) -> {
               Remnant remnant = inheritance.toRemnant(key, record);
               addRemnant(
-                  remnant.isProven() ? remnant : held.toRemnant(key, record, selfSlot, null));
+                  remnant.isProven() ? remnant : held.toRemnant(key, record, selfSlot));
             });
   }
 
   void addHeldCopies(RemainingCopies held) {
     held.frozen()
-        .forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot, null)));
+        .forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot)));
   }
 
-  /** A member without states counts as a survivor too. */
+  /** A member without states counts as a survivor too, also if it has given up its own pair. */
   List<FinalState> listStates() {
-    if (states.isEmpty() && isComplete && !lastView.getPair(selfSlot).isEmpty()) {
-      return List.of(FinalState.ofView(finalView));
-    }
-    return isComplete ? states : states.stream().map(state -> state.withView(null)).toList();
+    boolean hasHolders = !lastView.listSlots(slot -> !lastView.getPair(slot).isEmpty()).isEmpty();
+    return states.isEmpty() && hasHolders ? List.of(FinalState.ofView(finalView)) : states;
   }
 }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inheritance extends DataComponent {
   /** The slot of the other heir if the pair had one member, or if that heir has been removed. */
-  static final int NO_PEER = -1;
+  static final int NO_PEER = Remnant.NO_SLOT;
 
   private static final long RETRY_NANOS = 100_000_000;
 

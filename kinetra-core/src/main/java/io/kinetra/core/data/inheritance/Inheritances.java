@@ -152,7 +152,7 @@ public final class Inheritances extends DataComponent {
       retained.addAll(ownStates.stream().map(toCopy));
     }
     for (RemainingCopies held : heldCopies) {
-      retained.addAll(streamRemnants(held, newProof).map(toCopy));
+      retained.addAll(streamRemnants(held).map(toCopy));
     }
   }
 
@@ -173,7 +173,7 @@ public final class Inheritances extends DataComponent {
     }
     for (RemainingCopies held : heldCopies) {
       retained.addDeferred(
-          streamRemnants(held, null)
+          streamRemnants(held)
               .map(remnant -> remnant.withSource(Source.DOUBTFUL))
               .map(RetainedCopy::createWriteOnly));
     }
@@ -190,7 +190,7 @@ public final class Inheritances extends DataComponent {
     for (boolean isProven : new boolean[] {false, true}) {
       retained.addAll(
           finalStates.stream()
-              .filter(state -> state.hasState() && state.isProven() == isProven)
+              .filter(state -> state.hasRecord() && state.isProven() == isProven)
               .map(state -> new RetainedCopy(state, state.view() == null ? null : newProof)));
     }
     finalStates = List.of();
@@ -233,7 +233,7 @@ public final class Inheritances extends DataComponent {
   }
 
   /** Reads {@code held} only as the stream is consumed. */
-  private Stream<Remnant> streamRemnants(RemainingCopies held, @Nullable SurvivorProof newProof) {
+  private Stream<Remnant> streamRemnants(RemainingCopies held) {
     int slot = selfSlot;
     FrozenCopies frozen = held.frozen();
     return StreamSupport.stream(Spliterators.spliteratorUnknownSize(frozen.iterateKeys(), 0), false)
@@ -241,7 +241,7 @@ public final class Inheritances extends DataComponent {
             key -> {
               ReplicaRecord record = Objects.requireNonNull(frozen.get(key));
               frozen.release(key);
-              return held.toRemnant(key, record, slot, newProof);
+              return held.toRemnant(key, record, slot);
             });
   }
 

@@ -18,19 +18,12 @@ record RemainingCopies(FrozenCopies frozen, boolean isProvable, int awaitedSlot)
     return new RemainingCopies(frozen, isProvable, Inheritance.NO_PEER);
   }
 
-  /**
-   * Returns one of the copies as a remnant of the member in {@code selfSlot}.
-   *
-   * @param proof null if the survivors are not known yet
-   */
-  Remnant toRemnant(
-      ActorKey key, ReplicaRecord record, int selfSlot, @Nullable SurvivorProof proof) {
-    boolean hasPeerSurvived =
-        awaitedSlot == Inheritance.NO_PEER || (proof != null && proof.hasSurvived(awaitedSlot));
-    if (!isProvable || !hasPeerSurvived) {
+  /** Returns one of the copies as a remnant of the member in {@code selfSlot}. */
+  Remnant toRemnant(ActorKey key, ReplicaRecord record, int selfSlot) {
+    if (!isProvable) {
       return new Remnant(key, record, Remnant.Source.DOUBTFUL);
     }
     boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= selfSlot);
-    return Remnant.ofHolder(key, record, isLowerHolder);
+    return Remnant.ofHolder(key, record, isLowerHolder, awaitedSlot);
   }
 }

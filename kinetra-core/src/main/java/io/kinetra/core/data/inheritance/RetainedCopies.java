@@ -428,7 +428,10 @@ final class RetainedCopies extends DataComponent {
     }
     if (copy.survivorProof != null && copy.survivorProof.precedesRecovery(winner.fencingToken())) {
       copy.isWriteOnly = true; // The winner is the reservation of a newer copy.
-      lowerReservation(copy);
+      copy.isOutranked = true;
+      if (!copy.keepsProofBeside(winner.fencingToken())) {
+        lowerReservation(copy);
+      }
     }
     awaitOwner(copy, cluster.getView().findSlot(NodeAddress.parse(winner.host())));
   }
@@ -471,7 +474,7 @@ final class RetainedCopies extends DataComponent {
   }
 
   private static boolean isProvable(RetainedCopy copy) {
-    return copy.remnant.source() != Source.DOUBTFUL;
+    return copy.remnant.source() != Source.DOUBTFUL && (copy.remnant.isProven() || !copy.isOutranked);
   }
 
   private static Position toPosition(RetainedCopy copy) {

@@ -40,6 +40,9 @@ final class RetainedCopy {
   long retryNanos;
   boolean isClaiming;
 
+  /** Whether another member has reserved a newer copy, so that this one is only its substitute. */
+  boolean isOutranked;
+
   /** Whether the owner has reported a state as new. On a slow link, that comes during a claim. */
   boolean isSuperseded;
 
@@ -69,15 +72,33 @@ final class RetainedCopy {
   }
 
   /**
-   * Survivors compete under the record's token. Any other copy ranks below an heir's reservation of
-   * the same activation. Release 0.4.0 reserves its final states without a rank, and drops them if
-   * they lose for long, so a doubtful one ranks below those while {@code mayHaveUnrankedRival}.
+   * Copies compete by rank, below an heir's reservation of the same activation. Under wire version
+   * 6, the survivors of a recovery compete under the record's token instead. Release 0.4.0 reserves
+   * its final states without a rank, and drops them if they lose for long, so a doubtful one ranks
+   * below those while {@code mayHaveUnrankedRival}.
    */
   Reserve createReservation(boolean mayHaveUnrankedRival) {
+    long token = remnant.record().token();
+    if (survivorProof != null && !survivorProof.toleratesFailures) {
+      return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
+    } else if (survivorProof != null && remnant.getUse() == CopyHeader.Use.DISCARD) {
+      return new Reserve(getKey(), token, /* isTakeover= */ false);
+    }
     boolean isYielding =
         mayHaveUnrankedRival && finalState != null && remnant.source() == Source.DOUBTFUL;
-    long token = remnant.record().token() - (survivorProof != null ? 0 : isYielding ? 2 : 1);
-    return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
+    return new Reserve(
+        getKey(), token - (isYielding ? 2 : 1), /* isTakeover= */ false, remnant.getRank());
+  }
+
+  /**
+   * Returns whether {@link #survivorProof} outlasts a higher reservation with {@code winnerToken}.
+   * A newer copy of the same activation reaches the row, unless the proof counts its holder as
+   * failed. Any other winner shows that the activation had a successor.
+   */
+  boolean keepsProofBeside(long winnerToken) {
+    return survivorProof != null
+        && survivorProof.toleratesFailures
+        && winnerToken < remnant.record().token();
   }
 
   /** Gives up the proofs that depend on other members, or on the present generation. */
@@ -92,7 +113,9 @@ final class RetainedCopy {
     boolean hasSurvived =
         survivorProof != null
             && remnant.source() != Source.DOUBTFUL
-            && survivorProof.getState(nowNanos) == SurvivorProof.State.VALID;
+            && survivorProof.getState(nowNanos) == SurvivorProof.State.VALID
+            && (remnant.otherHeirSlot() == Remnant.NO_SLOT
+                || survivorProof.hasSurvived(remnant.otherHeirSlot()));
     boolean isProven = remnant.isProven() || removalViewNumber != 0 || hasSurvived;
     // An actor whose row is complete starts only if it was running, and has had no owner since.
     boolean isResumed = hasSurvived && !isWriteOnly && remnant.isResumable() && ownedNanos == NEVER;

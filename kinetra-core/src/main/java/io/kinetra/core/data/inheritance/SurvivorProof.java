@@ -1,5 +1,7 @@
 package io.kinetra.core.data.inheritance;
 
+import io.kinetra.core.codec.WireVersions;
+import java.util.function.Predicate;
 import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.CopySeparation;
@@ -16,15 +18,15 @@ import java.util.stream.Collectors;
 
 /**
  * Decides whether the survivors of a recovery together have every confirmed record. They do if the
- * failed hosts were closer to one another than any host to its holders, and had whole pairs. The
- * proof holds while every surviving host is a member, because only then are all copies compared. A
- * host leaves only once its own have been.
+ * failed hosts were closer to one another than any host to its holders, and had whole pairs. Only
+ * the copies of members are compared, so a survivor that does not join in time, or is evicted,
+ * counts as failed from then on. A host leaves only once its own copies have been compared.
  */
 final class SurvivorProof {
   /** Names wait for at most this long for the survivors to join. */
   private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
 
-  /** AWAITED to VALID once all have joined; either to INVALID, which is final. */
+  /** AWAITED to VALID once all have joined or failed; either to INVALID, which is final. */
   enum State {
     AWAITED,
     VALID,
@@ -37,6 +39,10 @@ final class SurvivorProof {
   private final Set<Survivor> joinedHosts = new ObjectOpenHashSet<>();
   private final int foundingViewNumber;
   private final long deadlineNanos;
+
+  /** False under wire version 6, in which a copy loses its proof to any newer one. */
+  final boolean toleratesFailures;
+
   private State state = State.INVALID;
 
   /** {@code first} is the snapshot of the first view after {@code lastView}. */
@@ -44,6 +50,7 @@ final class SurvivorProof {
     this.lastView = lastView;
     foundingViewNumber = first.view().getStoreEpoch().getFoundingViewNumber();
     deadlineNanos = nowNanos + JOIN_TIMEOUT_NANOS;
+    toleratesFailures = lastView.getWireVersion() >= WireVersions.V7;
     first.survivors().forEach(survivor -> addresses.add(survivor.address()));
     survivingHosts =
         first.survivors().stream()
@@ -52,18 +59,22 @@ final class SurvivorProof {
     View view = first.view();
     Survivor self =
         new Survivor(view.getAddress(first.selfSlot()), view.getJoinId(first.selfSlot()));
-    if (survivingHosts.contains(self) && isSingleFailure()) {
+    // The reservations of two wire versions do not compare.
+    boolean hasSameRules = toleratesFailures == (view.getWireVersion() >= WireVersions.V7);
+    if (survivingHosts.contains(self) && hasSameRules && isSingleFailure()) {
       state = State.AWAITED;
       handleView(view);
     }
   }
 
   State getState(long nowNanos) {
-    state = state == State.AWAITED && nowNanos >= deadlineNanos ? State.INVALID : state;
+    if (state == State.AWAITED && nowNanos >= deadlineNanos) {
+      removeSurvivors(host -> !joinedHosts.contains(host));
+    }
     return state;
   }
 
-  /** Returns whether the member in {@code slot} of the last view has kept its memory. */
+  /** Returns whether the member in {@code slot} of the last view still offers its memory. */
   boolean hasSurvived(int slot) {
     return addresses.contains(lastView.getAddress(slot));
   }
@@ -80,10 +91,17 @@ final class SurvivorProof {
   void handleView(View view) {
     survivingHosts.removeIf(host -> joinedHosts.contains(host) && hasLeft(host, view));
     survivingHosts.stream().filter(host -> host.isIn(view)).forEach(joinedHosts::add);
-    if (state != State.INVALID && survivingHosts.stream().allMatch(host -> host.isIn(view))) {
-      state = State.VALID;
-    } else if (state == State.VALID) {
+    removeSurvivors(host -> joinedHosts.contains(host) && !host.isIn(view));
+  }
+
+  private void removeSurvivors(Predicate<Survivor> hasFailed) {
+    List<Survivor> failedHosts = survivingHosts.stream().filter(hasFailed).toList();
+    survivingHosts.removeIf(hasFailed);
+    failedHosts.forEach(host -> addresses.remove(host.address()));
+    if (!failedHosts.isEmpty() && !(toleratesFailures && isSingleFailure())) {
       state = State.INVALID;
+    } else if (state == State.AWAITED && joinedHosts.containsAll(survivingHosts)) {
+      state = State.VALID;
     }
   }
 

@@ -22,8 +22,13 @@ public record FinalState(
   }
 
   /** Returns false for the result of {@link #ofView}. */
-  public boolean hasState() {
+  public boolean hasRecord() {
     return remnant.record().token() != 0;
+  }
+
+  /** Returns false also for a record that says "discard", which counts only with its view. */
+  public boolean hasState() {
+    return remnant.hasState();
   }
 
   public FinalState withView(@Nullable FinalView newView) {

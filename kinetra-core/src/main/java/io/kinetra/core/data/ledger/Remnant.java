@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param isResumable whether its actor was running, so that it may start although its row is
  *     complete
  * @param lastWrite present if the row may be complete, and lack this state
+ * @param otherHeirSlot the heir whose copies a proof needs too, in the last view of the record's
+ *     generation, or {@link #NO_SLOT}
  */
 public record Remnant(
     ActorKey key,
     ReplicaRecord record,
     Source source,
     boolean isResumable,
-    @Nullable LastWrite lastWrite) {
+    @Nullable LastWrite lastWrite,
+    int otherHeirSlot) {
+  public static final int NO_SLOT = -1;
+
   /** Nodes compare ranks, so this is part of the wire format. */
   private static final int RANKS_PER_SEQUENCE = 4;
 
@@ -40,19 +45,29 @@ public record Remnant(
    */
   public record LastWrite(int claimId, long writeNumber, byte[] wakeUp) {}
 
+  /** Creates one that depends on no other heir. */
+  public Remnant(
+      ActorKey key,
+      ReplicaRecord record,
+      Source source,
+      boolean isResumable,
+      @Nullable LastWrite lastWrite) {
+    this(key, record, source, isResumable, lastWrite, NO_SLOT);
+  }
+
   /** Creates the remnant of a running actor, without a {@code lastWrite}. */
   public Remnant(ActorKey key, ReplicaRecord record, Source source) {
     this(key, record, source, /* isResumable= */ true, null);
   }
 
   /** Creates a holder's remnant. The names of one anchor prefer the same holder. */
-  public static Remnant ofHolder(ActorKey key, ReplicaRecord record, boolean isLowerHolder) {
+  public static Remnant ofHolder(ActorKey key, ReplicaRecord record, boolean isLowerHolder, int otherHeirSlot) {
     boolean isTaker = CopyHeader.decode(record.metadata()).prefersLowerHolder() == isLowerHolder;
-    return new Remnant(key, record, isTaker ? Source.TAKER : Source.KEEPER);
+    return new Remnant(key, record, isTaker ? Source.TAKER : Source.KEEPER, /* isResumable= */ true, null, otherHeirSlot);
   }
 
   public Remnant withSource(Source newSource) {
-    return new Remnant(key, record, newSource, isResumable, lastWrite);
+    return new Remnant(key, record, newSource, isResumable, lastWrite, otherHeirSlot);
   }
 
   /** Returns it as doubtful, unless it is proven by itself. */

@@ -1,4 +1,4 @@
-# S11: name=session-6 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=311329830
+# A host crashes during the fence of the recovery that follows a stop.
 version: 1
 name: crash-after-stop-with-timeout
 seed: 3

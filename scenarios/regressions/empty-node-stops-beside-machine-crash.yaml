@@ -1,4 +1,4 @@
-# S11: name=session-0 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=353095384
+# A node without states stops while the machine with the quorum is down.
 version: 1
 name: empty-node-stops-beside-machine-crash
 seed: 20

@@ -1,4 +1,4 @@
-# S11: name=session-12 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=452687578
+# Nodes without states have given up their pairs at the stop, and one survivor joins late.
 version: 1
 name: full-stop-behind-delays
 seed: 8200050176

@@ -1,4 +1,4 @@
-# S11: name=session-41 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=565214343
+# Nodes stop again before they have joined, and keep their final views.
 version: 1
 name: stops-with-full-holders
 seed: 8200050203

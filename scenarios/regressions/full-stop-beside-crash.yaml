@@ -1,4 +1,4 @@
-# S11: name=session-0 has lost its state, although at most one process, machine or zone at a time has failed since its start at time_ns=366847446
+# The heirs of a crashed host exit during their exchange of copies.
 version: 1
 name: full-stop-beside-crash
 seed: 9440000075

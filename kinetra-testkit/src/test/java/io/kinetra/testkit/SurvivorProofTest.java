@@ -1,0 +1,219 @@
+package io.kinetra.testkit;
+
+import static io.kinetra.testkit.ReplicatedCluster.READ;
+import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.api.Outcome;
+import io.kinetra.api.Refusal;
+import io.kinetra.core.data.ledger.CopyHeader;
+import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.sim.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** All nodes exit before any holder is demoted, so only their files together prove the states. */
+class SurvivorProofTest {
+  private static final int NODE_COUNT = 5;
+
+  private final ReplicatedCluster counters = new ReplicatedCluster();
+  private final Map<Integer, List<FinalState>> statesByNode = new HashMap<>();
+  private SimulatedCluster cluster;
+  private List<String> names;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  private void startCounters() {
+    cluster = counters.start(SimulatedCluster.builder(1, NODE_COUNT));
+    names = counters.startCounters(50);
+    counters.runSeconds(1);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+  }
+
+  private int[] listRunningNodes() {
+    return IntStream.range(0, NODE_COUNT).filter(cluster::isRunning).toArray();
+  }
+
+  private List<FinalState> listFinalStates(int node) {
+    return cluster.getProcess(node).getDataLoop().listFinalStates();
+  }
+
+  private int[] listHolders(int host) {
+    var state = cluster.getProcess(host).getClusterState();
+    return state.view().getPair(state.selfSlot()).holders().stream()
+        .mapToInt(holder -> cluster.findNode(state.view().getHostName(holder.slot())))
+        .toArray();
+  }
+
+  private void exitNodes(int... nodes) {
+    for (int node : nodes) {
+      statesByNode.put(node, listFinalStates(node));
+      cluster.crash(node);
+    }
+  }
+
+  private void restartNodes(int... nodes) {
+    for (int node : nodes) {
+      cluster.restart(node).getProcess(node).getDataLoop().addFinalStates(statesByNode.get(node));
+    }
+  }
+
+  /** Returns during the fence of the recovery, before any row is written. */
+  private void restartCluster() {
+    int[] nodes = listRunningNodes();
+    exitNodes(nodes);
+    restartNodes(nodes);
+    cluster.runUntil(
+        "the recovery",
+        Duration.ofSeconds(10),
+        () -> cluster.getProcesses().stream().allMatch(node -> node.getClusterState().isMember()));
+    counters.runSeconds(1);
+  }
+
+  private void assertStates(long expected) {
+    assertThat(names).isNotEmpty();
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(expected));
+  }
+
+  /** Leaves {@code host}'s counters at 3, of which only the returned holder has a copy. */
+  private int replicateToOneHolder(int host) {
+    int[] holders = listHolders(host);
+    names = counters.listHostedNames(host);
+    cluster.pause(holders[1]);
+    int message = counters.createMessage(REPLICATE);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    cluster.execute(
+        host,
+        system ->
+            names.forEach(name -> system.ask(counters.kind.getRef(name), message, outcomes::add)));
+    cluster.runFor(Duration.ofMillis(20));
+    assertThat(outcomes).hasSameSizeAs(names).allMatch(Outcome.Ok.class::isInstance);
+    return holders[0];
+  }
+
+  @ParameterizedTest(name = "isStoreDown={0}")
+  @ValueSource(booleans = {false, true})
+  void continuesFromTheNewerCopyIfAHostCrashesAfterTheRestart(boolean isStoreDown) {
+    startCounters();
+    replicateToOneHolder(4);
+    restartCluster();
+    counters.store.isDown = isStoreDown;
+    counters.runSeconds(isStoreDown ? 20 : 0);
+
+    cluster.crash(4);
+    counters.runSeconds(10);
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertStates(3);
+  }
+
+  @Test
+  void reportsALossIfAHostAndItsCurrentHolderCrashAfterTheRestart() {
+    startCounters();
+    int holder = replicateToOneHolder(4);
+    restartCluster();
+
+    cluster.crash(4, holder);
+    counters.runSeconds(25);
+
+    assertLosses();
+  }
+
+  /** The files stand for a move whose successor has left no copy. */
+  @Test
+  void reportsALossIfOnlyADiscardRecordIsNewerThanACopy() {
+    startCounters();
+    int holder = listHolders(4)[0];
+    names = counters.listHostedNames(4);
+    exitNodes(listRunningNodes());
+    statesByNode.put(holder, statesByNode.get(holder).stream().map(this::toDiscarded).toList());
+
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(30);
+
+    assertLosses();
+  }
+
+  private FinalState toDiscarded(FinalState state) {
+    ReplicaRecord copy = state.remnant().record();
+    byte[] metadata = new CopyHeader(CopyHeader.Use.DISCARD, 0).encode();
+    ReplicaRecord record =
+        new ReplicaRecord(copy.token(), copy.sequence() + 1, metadata, new byte[0]);
+    Remnant remnant = new Remnant(state.remnant().key(), record, Remnant.Source.TAKER);
+    return new FinalState(state.clusterId(), state.store(), state.view(), remnant);
+  }
+
+  private void assertLosses() {
+    assertThat(names).isNotEmpty();
+    for (String name : names) {
+      assertThat(counters.tryAsk(name, READ))
+          .isInstanceOfSatisfying(
+              Outcome.Refused.class,
+              refused -> assertThat(refused.reason()).isEqualTo(Refusal.STATE_LOST));
+    }
+  }
+
+  /** Its removal has reached the heirs, whose indexes have not reached each other. */
+  @Test
+  void continuesIfTheHeirsOfACrashedHostExitDuringTheirExchange() {
+    startCounters();
+    int[] heirs = listHolders(4);
+    names = counters.listHostedNames(4);
+    cluster.crash(4);
+    for (int step = 0; step < 100_000 && !hasExchangingHeirs(heirs); step++) {
+      cluster.runFor(Duration.ofNanos(50_000));
+    }
+    cluster.pause(heirs).runFor(Duration.ofMillis(20));
+    assertThat(hasExchangingHeirs(heirs)).isTrue();
+
+    restartCluster();
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  private boolean hasExchangingHeirs(int[] heirs) {
+    return Arrays.stream(heirs)
+        .allMatch(
+            heir ->
+                cluster.getProcess(heir).getClusterState().view().getMemberCount() < NODE_COUNT
+                    && listFinalStates(heir).stream()
+                        .anyMatch(state -> state.remnant().otherHeirSlot() != Remnant.NO_SLOT));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K8: a host that has missed a change of members counts as failed",
+      withExceptions = AssertionError.class)
+  void continuesIfTwoHostsHaveMissedAnAdmission() {
+    startCounters();
+    cluster.leave(4).runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(4));
+    counters.runSeconds(15);
+    cluster.pause(3).restart(4);
+    cluster.runUntil(
+        "the admission",
+        Duration.ofSeconds(5),
+        () -> cluster.getProcess(4).getClusterState().isMember());
+
+    restartCluster();
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+}
