@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface CodecSupport {
   /** What observes the codecs on one thread. */
-  final class ThreadState {
+  class ThreadState {
     public final long threadId;
     @Nullable CodecInterceptor interceptor;
 
