@@ -94,6 +94,7 @@ final class Colocation extends DataComponent {
     Traffic traffic = tracker.track(actor, time.getNowNanos());
     if (traffic.anchor == null || !traffic.anchor.key().equals(anchor.key())) {
       traffic.anchor = anchor;
+      traffic.localAnchor = null;
       traffic.anchorCheckCount = 0;
       // The anchor of an actor that has just moved here may be about to arrive too.
       traffic.anchorCheckNanos = time.getNowNanos() + FIRST_ANCHOR_INTERVAL_NANOS / 4;
@@ -114,11 +115,17 @@ final class Colocation extends DataComponent {
 
   /** Adds {@code actor} to the followers of its anchor, if it has one on this node. */
   boolean tryFollowLocalAnchor(PlacedActor actor) {
-    ActorRef<?, ?> anchor = actor.traffic == null ? null : actor.traffic.anchor;
-    PlacedActor localAnchor = anchor == null ? null : registrar.find(anchor.key());
-    if (localAnchor != null) {
-      tracker.track(localAnchor, time.getNowNanos()).addFollower(actor);
+    Traffic traffic = actor.traffic;
+    if (traffic == null || traffic.anchor == null) {
+      return false;
     }
+    if (traffic.localAnchor != null && traffic.localAnchor.isRunning()) {
+      return true;
+    }
+    PlacedActor localAnchor = registrar.find(traffic.anchor.key());
+    boolean isFollower =
+        localAnchor != null && tracker.track(localAnchor, time.getNowNanos()).addFollower(actor);
+    traffic.localAnchor = isFollower ? localAnchor : null;
     return localAnchor != null;
   }
 

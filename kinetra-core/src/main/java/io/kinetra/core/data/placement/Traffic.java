@@ -49,6 +49,9 @@ final class Traffic {
   /** The actor that the application wants this one to be near. */
   @Nullable ActorRef<?, ?> anchor;
 
+  /** The activation of {@link #anchor} that has this actor among its followers, or null. */
+  @Nullable PlacedActor localAnchor;
+
   /** When the anchor's host may next be looked up. */
   long anchorCheckNanos = Long.MIN_VALUE;
 
@@ -72,10 +75,10 @@ final class Traffic {
     sinceNanos = nowNanos;
   }
 
-  void addFollower(PlacedActor follower) {
-    if (followers.size() < MAX_FOLLOWER_COUNT && !followers.contains(follower)) {
-      followers.add(follower);
-    }
+  /** Returns whether {@code follower} is among the followers now. */
+  boolean addFollower(PlacedActor follower) {
+    return followers.contains(follower)
+        || (followers.size() < MAX_FOLLOWER_COUNT && followers.add(follower));
   }
 
   long getWindowNanos(long nowNanos) {
