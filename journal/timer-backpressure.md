@@ -35,7 +35,7 @@ Without any ticks, the requests of `crowded-machines` already fill its cores.
 ### Stolen time
 
 24 nodes on six machines with routers, 2,400 matches at 9 Hz, and 300 requests a second from each node. The four nodes of one machine are paused for 42 to 47% of the time,
-for 40 to 240 ms at once. All nodes are `slow` by the factor. One run each, and the second column includes the same days' changes to routes and balancing.
+for 40 to 240 ms at once. All nodes are `slow` by the factor. One run each, and the second column includes other changes to routes and balancing.
 
 | Factor | 0.4.0: refused, p99, ticks | Now |
 |---|---|---|
