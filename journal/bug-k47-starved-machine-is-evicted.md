@@ -5,7 +5,7 @@
 **Cause.** A poll was bounded by counts, not by time, and turns over 400 ms withheld progress although such a node still answers.
 
 **Fix.** [Backpressure on timers](timer-backpressure.md). The limit on turns is half of `actor.request_timeout`. Bulk steps and placement rounds shrink after turns over 120 ms.
-The admit share's target includes two turns.
+The admit share's target includes two turns while timers are late.
 
 **Wrong guess.** That timers were all of it. With them bounded the node stayed, but 5 of 200 names were refused for up to 20 s: placement rounds took a quarter to a half of the
 loop's CPU time, and the share fell to 0.1 in pursuit of a delay below one turn.

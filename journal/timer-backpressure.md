@@ -52,6 +52,7 @@ What remains is a stalled router that drains its backlog. The tail cannot fall b
 - **`isShedding` is the signal.** It holds for 2 s after one pause of a router, which cost healthy machines half of their ticks.
 - **Timers that are 1 s late should pass the limit.** On a starved node all are, so the limit ended when it was needed.
 - **With the ticks gone, a crowded machine recovers.** Half of its CPU time went to the control loops: with round trips above 125 ms, each probe counted as a loss, and started a census and a path test.
+- **Every share's target should include two turns.** In `cold-crowded-machine`, whose load is requests alone, that ended 8,445 of them as `unknown` instead of none. It now applies only while timers are late.
 - **The share's target should include the last stall.** At factor 70 that cut the refusals from 1,512 to 512, but at 100 it raised p99 from 385 to 1,159 ms and lost a tenth of the ticks. Capped at 50 or 100 ms it was no better.
 
 ## Limits

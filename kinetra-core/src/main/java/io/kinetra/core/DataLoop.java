@@ -208,7 +208,7 @@ public final class DataLoop implements Loop {
     if (longTurns != null) {
       output.sendCommand(longTurns);
     }
-    links.setTurnNanos(progress.getTurnNanos());
+    links.setTurnNanos(progress.getTurnNanos(), time.getTimerDelayNanos() > 0);
 
     time.observeTurn(progress.getLastTurnNanos());
     prober.poll();

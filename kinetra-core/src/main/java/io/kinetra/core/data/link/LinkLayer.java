@@ -210,11 +210,14 @@ public final class LinkLayer implements Loop {
     return table.counters.receivedDatagramCount;
   }
 
-  /** Sets how long the data loop's turns take at present. */
-  public void setTurnNanos(long turnNanos) {
+  /**
+   * Sets how long the data loop's turns take at present. Without {@code hasLateTimers}, requests
+   * are probably what lengthens them, so the admit share makes no allowance for them.
+   */
+  public void setTurnNanos(long turnNanos, boolean hasLateTimers) {
     beginInput(table.nowNanos);
     gate.setTurnNanos(turnNanos);
-    table.backlog.setTurnNanos(turnNanos);
+    table.backlog.setTurnNanos(hasLateTimers ? turnNanos : 0);
     endInput();
   }
 
