@@ -137,7 +137,8 @@ final class CoreRuntime {
       (firstCore == null ? this : firstCore).storeEpochs.markFinalStates();
     }
     Predicate<FinalState> isHosted =
-        state -> !state.hasRecord() || identity.profile().canHost(state.remnant().key().getKindId());
+        state ->
+            !state.hasRecord() || identity.profile().canHost(state.remnant().key().getKindId());
     if (states.stream().allMatch(isHosted)) {
       data.addFinalStates(states);
       return;

@@ -42,8 +42,8 @@ import org.slf4j.LoggerFactory;
  * The replicated states that a stopped node could not write to the store. Each entry is its length
  * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
  * 0.4.0 neither writes nor reads those after the state. The file {@code final_view} has one such
- * entry: the format byte, the number and the total length of the states, their {@link
- * FinalView}, and the records without a state, which release 0.4.0 would take for empty states.
+ * entry: the format byte, the number and the total length of the states, their {@link FinalView},
+ * and the records without a state, which release 0.4.0 would take for empty states.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -285,7 +285,10 @@ final class FinalStateFile {
     int otherHeirSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
-        clusterId, store, null, new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot));
+        clusterId,
+        store,
+        null,
+        new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot));
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

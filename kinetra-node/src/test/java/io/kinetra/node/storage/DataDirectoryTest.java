@@ -63,7 +63,8 @@ class DataDirectoryTest {
             new ReplicaRecord(2, 3, metadata, new byte[8]),
             source,
             /* isResumable= */ false,
-            source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null, /* otherHeirSlot= */ 8));
+            source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null,
+            /* otherHeirSlot= */ 8));
   }
 
   @Test
@@ -171,7 +172,9 @@ class DataDirectoryTest {
           .allMatch(entry -> entry.view() != null)
           .map(entry -> entry.remnant().getUse() + " " + entry.remnant().otherHeirSlot())
           .containsExactly("CONTINUE 8", "DISCARD -1");
-      assertThat(directory.readFinalStates(List.of())).singleElement().matches(FinalState::hasState);
+      assertThat(directory.readFinalStates(List.of()))
+          .singleElement()
+          .matches(FinalState::hasState);
     }
   }
 

@@ -45,7 +45,8 @@ final class FinalStateCollector {
    * no state, but keeps the older copies of a moved actor from passing as proven.
    */
   void addRemnant(Remnant remnant) {
-    if (remnant.getUse() != CopyHeader.Use.IN_STORE && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
+    if (remnant.getUse() != CopyHeader.Use.IN_STORE
+        && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
       states.add(new FinalState(clusterId, store, finalView, remnant));
     }
   }
@@ -67,14 +68,12 @@ final class FinalStateCollector {
         .forEachCopy(
             (key, record) -> {
               Remnant remnant = inheritance.toRemnant(key, record);
-              addRemnant(
-                  remnant.isProven() ? remnant : held.toRemnant(key, record, selfSlot));
+              addRemnant(remnant.isProven() ? remnant : held.toRemnant(key, record, selfSlot));
             });
   }
 
   void addHeldCopies(RemainingCopies held) {
-    held.frozen()
-        .forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot)));
+    held.frozen().forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot)));
   }
 
   /** A member without states counts as a survivor too, also if it has given up its own pair. */

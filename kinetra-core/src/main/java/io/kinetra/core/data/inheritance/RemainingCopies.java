@@ -4,7 +4,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.FrozenCopies;
 import io.kinetra.core.data.replica.ReplicaRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The copies of one host that this node had at the end of a generation.

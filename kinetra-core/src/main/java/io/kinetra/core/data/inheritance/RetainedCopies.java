@@ -474,7 +474,8 @@ final class RetainedCopies extends DataComponent {
   }
 
   private static boolean isProvable(RetainedCopy copy) {
-    return copy.remnant.source() != Source.DOUBTFUL && (copy.remnant.isProven() || !copy.isOutranked);
+    return copy.remnant.source() != Source.DOUBTFUL
+        && (copy.remnant.isProven() || !copy.isOutranked);
   }
 
   private static Position toPosition(RetainedCopy copy) {

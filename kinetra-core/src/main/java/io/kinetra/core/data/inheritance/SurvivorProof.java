@@ -1,7 +1,6 @@
 package io.kinetra.core.data.inheritance;
 
 import io.kinetra.core.codec.WireVersions;
-import java.util.function.Predicate;
 import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.CopySeparation;
@@ -14,6 +13,7 @@ import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**

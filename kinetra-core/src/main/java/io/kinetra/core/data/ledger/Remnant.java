@@ -61,9 +61,16 @@ public record Remnant(
   }
 
   /** Creates a holder's remnant. The names of one anchor prefer the same holder. */
-  public static Remnant ofHolder(ActorKey key, ReplicaRecord record, boolean isLowerHolder, int otherHeirSlot) {
+  public static Remnant ofHolder(
+      ActorKey key, ReplicaRecord record, boolean isLowerHolder, int otherHeirSlot) {
     boolean isTaker = CopyHeader.decode(record.metadata()).prefersLowerHolder() == isLowerHolder;
-    return new Remnant(key, record, isTaker ? Source.TAKER : Source.KEEPER, /* isResumable= */ true, null, otherHeirSlot);
+    return new Remnant(
+        key,
+        record,
+        isTaker ? Source.TAKER : Source.KEEPER,
+        /* isResumable= */ true,
+        null,
+        otherHeirSlot);
   }
 
   public Remnant withSource(Source newSource) {

@@ -34,7 +34,9 @@ final class ReservedNames {
     return findHolderAbove(key, 0, 0) != null;
   }
 
-  /** Returns the highest reservation of {@code key} above {@code token} and {@code rank}, or null. */
+  /**
+   * Returns the highest reservation of {@code key} above {@code token} and {@code rank}, or null.
+   */
   @Nullable Entry findHolderAbove(ActorKey key, long token, long rank) {
     List<Holder> holders = isEmpty() ? null : holdersByName.get(key);
     return holders == null
@@ -42,7 +44,8 @@ final class ReservedNames {
         : holders.stream()
             .filter(holder -> holder.isAbove(token, rank))
             .filter(holder -> holder.entry().hasHostIn(cluster.getView()))
-            .reduce((first, next) -> next.isAbove(first.entry().token(), first.rank()) ? next : first)
+            .reduce(
+                (first, next) -> next.isAbove(first.entry().token(), first.rank()) ? next : first)
             .map(Holder::entry)
             .orElse(null);
   }
