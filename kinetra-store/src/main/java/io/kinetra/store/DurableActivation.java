@@ -349,8 +349,7 @@ final class DurableActivation<S, M, R>
 
     /** The node completes the row. All actors of an operator's command would not fit on it. */
     private void saveAndStop(DurableState<S> state) {
-      StateWriter.EncodedVersion version =
-          new StateWriter.EncodedVersion(state.getVersion(), state.encode(), null);
+      EncodedVersion version = new EncodedVersion(state.getVersion(), state.encode(), null);
       ReplicaSession.write(context, version, StoreWait.PERSIST, false, failure -> {});
       context.stop();
     }

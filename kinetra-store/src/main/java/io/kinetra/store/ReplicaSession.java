@@ -49,7 +49,7 @@ final class ReplicaSession {
   /** Passes {@code version} to the node; several calls may be in flight. */
   static void write(
       ActorContext<?, ?> context,
-      StateWriter.EncodedVersion version,
+      EncodedVersion version,
       StoreWait storeWait,
       boolean isUrgent,
       CheckpointSession.WriteCallback callback) {

@@ -5,7 +5,6 @@ import io.kinetra.api.Cancellable;
 import io.kinetra.core.actor.ReplicaEffects.StoreWait;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.actor.Tracing;
-import io.kinetra.core.codec.IncompatibleSchemaException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
@@ -35,9 +34,6 @@ final class StateWriter {
   private static final int TIMER_FLAG = 1;
   private static final int COPY_TIMER_FLAG = 2;
   private static final int DOUBT_FLAG = 4;
-
-  /** One encoded version; null components mean what they do in {@link CheckpointStore.Write}. */
-  record EncodedVersion(long version, @Nullable StoredState state, @Nullable WakeUp wakeUp) {}
 
   private final ActorContext<?, ?> context;
   private final DurableState<?> state;
@@ -253,7 +249,7 @@ final class StateWriter {
   void freeze() {
     completed = completed == null && pending == null ? doubted : completed;
     doubted = null;
-    if (completed != null && isWritable(completed)) {
+    if (completed != null && completed.isWritable(session)) {
       setPending(completed);
       requiredVersion = completed.version();
     }
@@ -263,22 +259,6 @@ final class StateWriter {
     urgentVersion = 0;
     streamVersion = 0;
     backgroundCallbacks = List.of();
-  }
-
-  /** Returns false for a state that is too large, or that this release must not rewrite. */
-  private boolean isWritable(EncodedVersion encoded) {
-    try {
-      checkWritable(encoded.state(), encoded.wakeUp());
-      return true;
-    } catch (IllegalArgumentException | IncompatibleSchemaException e) {
-      return false;
-    }
-  }
-
-  private void checkWritable(@Nullable StoredState encoded, @Nullable WakeUp wakeUp) {
-    if (encoded != null) {
-      session.checkWritable(encoded, wakeUp);
-    }
   }
 
   boolean isSaved() {
@@ -295,7 +275,7 @@ final class StateWriter {
       return new byte[0];
     }
     StoredState unsaved = isRepeated ? state.encode() : encodeCurrentVersion().state();
-    if (isRepeated && !isWritable(new EncodedVersion(0, unsaved, null))) {
+    if (isRepeated && !new EncodedVersion(0, unsaved, null).isWritable(session)) {
       return new byte[0];
     }
     session.setMovedStateSaved(isRepeated);
@@ -489,9 +469,10 @@ final class StateWriter {
     if (pending != null && pending.version() == state.getVersion()) {
       return new EncodedVersion(pending.version(), pending.state(), wakeUp);
     }
-    StoredState encoded = state.encode();
-    checkWritable(encoded, wakeUp);
-    return new EncodedVersion(state.getVersion(), encoded, wakeUp);
+    StoredState stored = state.encode();
+    EncodedVersion encoded = new EncodedVersion(state.getVersion(), stored, wakeUp);
+    encoded.checkWritable(session);
+    return encoded;
   }
 
   /** Returns null if a write need not change the wake-up. */
