@@ -1,5 +1,6 @@
 package io.kinetra.sim.replica;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +8,8 @@ import io.kinetra.scenario.NetworkSpec;
 import io.kinetra.sim.SimulatedCluster;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +77,29 @@ class PairRepairTest {
       double seconds = (double) (cluster.nodes.getNowNanos() - startNanos) / SECOND;
       assertThat(nameCount * 250_000.0 * Byte.SIZE / seconds).isGreaterThan(bitsPerSecond / 2.0);
       assertThat(host.maxConfirmationNanos).isLessThan(21 * MILLISECOND);
+    }
+  }
+
+  @Test
+  void doesNotTakeTheLateAcksOfABusyHolderForAQueue() {
+    try (CopyingCluster cluster = startCluster(1_000_000_000, 400, 250_000)) {
+      CopyingHost host = cluster.getHost(HOST);
+      int[] holders = cluster.listHolders(HOST);
+      int[] candidates =
+          IntStream.range(1, 5).filter(node -> node != holders[0] && node != holders[1]).toArray();
+      cluster.nodes.kill(holders[0]);
+      cluster.nodes.runUntil(
+          "one holder", ofSeconds(5), () -> host.getPair().holders().size() == 1);
+      long startNanos = cluster.nodes.getNowNanos();
+      Random random = new Random(1);
+
+      while (host.getPair().holders().size() == 1
+          && cluster.nodes.getNowNanos() - startNanos < 30 * SECOND) {
+        cluster.nodes.pause(candidates).runFor(ofMillis(1 + random.nextInt(40)));
+        cluster.nodes.resume(candidates).runFor(ofMillis(2));
+      }
+
+      assertThat(cluster.nodes.getNowNanos() - startNanos).isLessThan(10 * SECOND);
     }
   }
 

@@ -2,11 +2,11 @@ package io.kinetra.core.data.replica;
 
 /**
  * Limits the whole states that one {@link CopyStream} has in flight, so that they fill the path but
- * lengthen its round trip only by a third. It takes one sample in each round trip: the delay of the
+ * lengthen its round trip only by a fifth. It takes one sample in each round trip: the delay of the
  * ack for the piece that filled the window.
  *
  * <p>A busy holder delays acks just as a queue does. So the <i>base</i> delay is measured again and
- * again, by a round with half of the window, which empties only this node's own queue.
+ * again, by a round with two thirds of the window, which empties only this node's own queue.
  */
 final class BulkWindow {
   private static final long MIN_WINDOW_BYTES = 32 << 10;
@@ -18,7 +18,7 @@ final class BulkWindow {
   private static final long PROBE_PERIOD_NANOS = 250_000_000;
 
   /** A request may cross the queue twice, as a copy and as a reply. */
-  private static final int QUEUE_DIVISOR = 3;
+  private static final int QUEUE_DIVISOR = 5;
 
   /** On a short path, the batching of both loops varies the delay by this much. */
   private static final long MIN_QUEUE_NANOS = 1_000_000;
@@ -32,7 +32,16 @@ final class BulkWindow {
   private static final double MAX_FACTOR = 2;
 
   private long windowBytes = MIN_WINDOW_BYTES;
+
+  /** It rises to {@link #getRoundBytes} with the acks, because a jump would send a burst. */
+  private long limitBytes = MIN_WINDOW_BYTES;
+
   private long baseNanos;
+  private long probeNanos;
+
+  /** Until then every sample may lower the base, because the first one meets cold code. */
+  private boolean hasShrunk;
+
   private long probedPeriod;
   private boolean isProbing = true;
   private long inFlightBytes;
@@ -42,15 +51,18 @@ final class BulkWindow {
   private int sampleDistance;
 
   boolean hasCapacity() {
-    return inFlightCount < MAX_PIECE_COUNT
-        && inFlightBytes < (isProbing ? windowBytes / 2 : windowBytes);
+    return inFlightCount < MAX_PIECE_COUNT && inFlightBytes < Math.min(limitBytes, getRoundBytes());
+  }
+
+  private long getRoundBytes() {
+    return isProbing ? windowBytes / 3 * 2 : windowBytes;
   }
 
   void addPiece(int length) {
     boolean hadCapacity = hasCapacity();
     inFlightBytes += length;
     inFlightCount++;
-    if (sampleDistance == 0 && hadCapacity && !hasCapacity()) {
+    if (sampleDistance == 0 && hadCapacity && !hasCapacity() && limitBytes >= getRoundBytes()) {
       sampleDistance = inFlightCount;
     }
   }
@@ -59,22 +71,27 @@ final class BulkWindow {
   void handleAck(int length, long sentNanos, long nowNanos, long maxWindowBytes) {
     inFlightBytes -= length;
     inFlightCount--;
+    limitBytes = Math.min(getRoundBytes(), limitBytes + length / 2);
     if (sampleDistance == 0 || --sampleDistance > 0) {
       return;
     }
     long delayNanos = Math.max(1, nowNanos - sentNanos);
     long period = Math.floorDiv(nowNanos, PROBE_PERIOD_NANOS);
     if (isProbing) {
-      baseNanos = baseNanos == 0 ? delayNanos : (baseNanos + delayNanos) / 2;
+      // A single late ack, as after a garbage collection, raises nothing.
+      baseNanos = baseNanos == 0 ? delayNanos : (baseNanos + Math.min(delayNanos, probeNanos)) / 2;
+      probeNanos = delayNanos;
       probedPeriod = period;
       isProbing = false;
     } else {
+      baseNanos = hasShrunk ? baseNanos : Math.min(baseNanos, delayNanos);
       long targetNanos =
           baseNanos
               + Math.max(MIN_QUEUE_NANOS, Math.min(MAX_QUEUE_NANOS, baseNanos / QUEUE_DIVISOR));
       double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, (double) targetNanos / delayNanos));
       windowBytes =
           Math.max(MIN_WINDOW_BYTES, Math.min(maxWindowBytes, (long) (windowBytes * factor)));
+      hasShrunk |= factor < 1;
       isProbing = period != probedPeriod;
     }
   }

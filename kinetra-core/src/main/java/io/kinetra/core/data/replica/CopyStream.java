@@ -118,8 +118,8 @@ final class CopyStream extends DataComponent {
     this.index = index;
     this.deltas = deltas;
     this.delays = delays;
-    maxBulkWindowBytes = config.get(LinkConfig.PEER_QUEUE) / 4;
-    writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, maxBulkWindowBytes);
+    maxBulkWindowBytes = config.get(LinkConfig.PEER_QUEUE) / 3;
+    writeWindowBytes = Math.min(MAX_WRITE_WINDOW_BYTES, config.get(LinkConfig.PEER_QUEUE) / 4);
     waitStartNanos = time.getNowNanos();
   }
 
