@@ -103,7 +103,7 @@ class PresenceTest implements GatewayApplication {
     openFriend(second, "stranger");
     openFriend(first, "friend-499");
     TestBinarySocket duplicate = openFriend(second, "friend-499");
-    TestWebSocket friend = second.openWebSocket("'player':'friend-7'");
+    TestWebSocket friend = second.openWebSocket("'player':'friend-7'").startPongs();
     waitUntil(() -> takeBody().equals("{'online':['friend-7','friend-499']}"));
 
     duplicate.abort();
@@ -175,6 +175,19 @@ class PresenceTest implements GatewayApplication {
 
     friend.isSilent = false;
     waitUntil(() -> takeBody().equals("{'online':['friend-0','friend-1']}"));
+  }
+
+  @Test
+  void unlistsOnlyTheJsonClientThatAnswersNoPing() throws Exception {
+    TestGateway third = startGateway(2, CONFIG.with(GatewayConfig.IDLE_TIMEOUT, "1h"));
+    socket.startPongs().send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
+    third.openWebSocket("'player':'friend-0'").startPongs();
+    TestWebSocket friend = third.openWebSocket("'player':'friend-1'").startPongs();
+    waitUntil(() -> takeBody().equals("{'online':['friend-0','friend-1']}"));
+
+    friend.send("{'op':'ping','id':9}"); // Its result uses up the demand.
+
+    waitUntil(() -> takeBody().equals("{'online':['friend-0']}"));
   }
 
   @Test

@@ -116,7 +116,7 @@ class SlowLinkTest implements GatewayApplication {
       GatewayFrame frame = readSlowlyUntil(next -> next instanceof GatewayFrame.Event);
       assertThat(toText(((GatewayFrame.Event) frame).body())).isEqualTo("'" + text + "'");
     }
-    gateway.openWebSocket("'player':'bob'");
+    gateway.openWebSocket("'player':'bob'").startPongs();
     readSlowlyUntil(
         next ->
             next instanceof GatewayFrame.OfChannel frame && frame.channel() == PRESENCE_CHANNEL);

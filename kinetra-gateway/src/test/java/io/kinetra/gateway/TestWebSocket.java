@@ -66,6 +66,12 @@ final class TestWebSocket implements WebSocket.Listener {
     return Json.MAPPER.readTree(received.take());
   }
 
+  /** The JDK answers pings only while it has a demand, which a ping does not use up. */
+  TestWebSocket startPongs() {
+    socket.request(1);
+    return this;
+  }
+
   void abort() {
     socket.abort();
   }

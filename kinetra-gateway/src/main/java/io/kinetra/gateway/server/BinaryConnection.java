@@ -521,10 +521,6 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   void runPeriodicTasks(long nowNanos) {
     controlFrameBudget = Math.min(CONTROL_FRAME_BURST, controlFrameBudget + CONTROL_FRAME_RATE);
     ignoredInputCount = 0;
-    Objects.requireNonNull(session)
-        .setSilent(
-            gateway.node.getNanoTime() - lastReadNanos
-                > PresenceFeed.LIFETIME_FACTOR * gateway.limits.presenceIntervalNanos());
     gateway.failures.runUnlessRefused(null, this::applyPendingToken, this::refuseConnection);
     List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
     if (renewalTime != null && Instant.now().isAfter(renewalTime)) {

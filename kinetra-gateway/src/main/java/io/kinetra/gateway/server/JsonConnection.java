@@ -222,9 +222,11 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> implements Wa
   /** A browser answers pings even while it throttles the timers of a hidden page. */
   @Override
   void runPeriodicTasks(long nowNanos) {
-    long halfTimeoutNanos = gateway.limits.idleTimeoutNanos() / 2;
-    if (getRemainingNanos(nowNanos) < halfTimeoutNanos
-        && nowNanos - lastPingNanos > halfTimeoutNanos) {
+    long intervalNanos = gateway.limits.idleTimeoutNanos() / 2;
+    if (gateway.presence != null) {
+      intervalNanos = Math.min(intervalNanos, gateway.limits.presenceIntervalNanos() / 2);
+    }
+    if (getSilenceNanos(nowNanos) > intervalNanos && nowNanos - lastPingNanos > intervalNanos) {
       lastPingNanos = nowNanos;
       writer.writeFrame(new PingWebSocketFrame());
     }

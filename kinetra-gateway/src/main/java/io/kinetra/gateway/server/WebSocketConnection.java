@@ -285,8 +285,16 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
       return;
     }
     sendGatewaysIfOutdated();
+    session.setSilent(
+        getSilenceNanos(nowNanos)
+            > PresenceFeed.LIFETIME_FACTOR * gateway.limits.presenceIntervalNanos());
     session.runPeriodicTasks(nowNanos);
     runPeriodicTasks(nowNanos);
+  }
+
+  /** Returns the time since the client's last message or pong, while the session is open. */
+  final long getSilenceNanos(long nowNanos) {
+    return gateway.limits.idleTimeoutNanos() - getRemainingNanos(nowNanos);
   }
 
   /** Closes with a code of RFC 6455, because the client has violated that. */
