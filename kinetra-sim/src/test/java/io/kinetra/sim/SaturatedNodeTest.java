@@ -53,14 +53,14 @@ class SaturatedNodeTest {
     return cluster.runFor(Duration.ofSeconds(20));
   }
 
-  /** Each actor takes 50 µs a second, so the slow node has time for 200 of its 500. */
+  /** Each actor takes 50 µs a second, so the slow node has time for 800 of its 1,100. */
   @ParameterizedTest
   @ValueSource(ints = {WireVersions.V6, WireVersions.V7})
   void movesActorsAwayUntilItKeepsUpAndTakesNoneBack(int wireVersion) {
-    try (SimulatedCluster cluster = startCluster(500, wireVersion)) {
-      cluster.setCpuFactor(SLOW_NODE, 100).runFor(Duration.ofSeconds(20));
+    try (SimulatedCluster cluster = startCluster(1_100, wireVersion)) {
+      cluster.setCpuFactor(SLOW_NODE, 25).runFor(Duration.ofSeconds(20));
       int relievedCount = countActors(cluster);
-      assertThat(relievedCount).isBetween(50, 200);
+      assertThat(relievedCount).isBetween(200, 800);
 
       cluster.addInvariant("no actor returns", () -> countActors(cluster) <= relievedCount);
       cluster.runFor(Duration.ofSeconds(30));

@@ -128,8 +128,9 @@ class SlowMachineTest {
     assertThat(remoteCount / 2.0).isGreaterThan(0.7 * answeredPerSecond);
   }
 
-  @Test
-  void restartsTheNamesThatAnOverloadedNodeInheritsWithinSixSeconds() {
+  @ParameterizedTest(name = "lostCount={0}")
+  @ValueSource(ints = {1, 3})
+  void restartsTheNamesThatAnOverloadedNodeInheritsWithinSixSeconds(int lostCount) {
     handlerWork = () -> cluster.getProcess(12).spendCpu(200_000);
     startCluster(false);
     List<ActorRef<byte[], Long>> lostRefs = new ArrayList<>();
@@ -144,7 +145,7 @@ class SlowMachineTest {
     new SlowMachineLoad(cluster, 100, 12).setRate(50_000);
     cluster.runFor(Duration.ofSeconds(2));
 
-    cluster.crash(11);
+    cluster.crash(IntStream.range(12 - lostCount, 12).toArray());
     for (int round = 0; round < 24; round++) {
       for (ActorRef<byte[], Long> ref : List.copyOf(lostRefs)) {
         cluster.execute(

@@ -20,8 +20,8 @@ final class Mover extends DataComponent {
       new HandOverRequest(
           HandOverRequest.Mode.MOVE, HandOverRequest.Urgency.OPTIONAL, 10_000_000, false);
 
-  /** A canary is busy, and often waits for a save. An actor of a saturated loop waits for turns. */
-  private static final HandOverRequest BUSY_REQUEST =
+  /** A canary is busy, and often waits for a save. */
+  private static final HandOverRequest CANARY_REQUEST =
       new HandOverRequest(REQUEST.mode(), REQUEST.urgency(), 500_000_000, false);
 
   /** Requests wait for several round trips in a move, and must not be refused. */
@@ -120,14 +120,14 @@ final class Mover extends DataComponent {
         actors, slot, cause, REQUEST, PREPARATION_TIMEOUT_NANOS, this::handleResult);
   }
 
-  /** Like {@link #startMoves}, with the timeouts for a saturated loop. */
+  /** Like {@link #startMoves}, with the preparation timeout for a saturated loop. */
   void startReliefMoves(List<PlacedActor> actors, int slot) {
     actors.forEach(unused -> budget.spend());
     outbound.startGroupMove(
         actors,
         slot,
         MoveCause.LOAD,
-        BUSY_REQUEST,
+        REQUEST,
         RELIEF_PREPARATION_TIMEOUT_NANOS,
         this::handleResult);
   }
@@ -137,7 +137,7 @@ final class Mover extends DataComponent {
         List.of(actor),
         slot,
         MoveCause.LOAD,
-        BUSY_REQUEST,
+        CANARY_REQUEST,
         PREPARATION_TIMEOUT_NANOS,
         this::handleResult);
   }

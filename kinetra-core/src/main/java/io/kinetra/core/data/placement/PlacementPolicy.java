@@ -247,7 +247,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
       return;
     }
     Load load = meter.getLoad();
-    long cost = load.cost() / Math.max(1, Math.min(RELIEF_DIVISOR, load.actorCount() / 2));
+    // A group with most of the load would saturate its next host too.
+    long cost = load.cost() / Math.max(2, Math.min(RELIEF_DIVISOR, load.actorCount() / 2));
     if (cluster.getView().getWireVersion() >= WireVersions.V7) {
       sender.send(slot, new LoadOffer(cost));
     } else {
