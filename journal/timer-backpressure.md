@@ -57,4 +57,6 @@ What remains is a stalled router that drains its backlog. The tail cannot fall b
 
 ## Limits
 
+`deploy-on-busy-machines` ends 0 to 30 requests as `unknown` instead of 576, and stays open: four of eight seeds fail.
+
 A step of bulk work is at least one segment of the registrations, up to 3,072 records. So a view still makes turns of a second on a loop that is 500 times slower.

@@ -120,7 +120,7 @@ class OpenFailureTest {
       withExceptions = AssertionError.class)
   void endsNoRequestAsUnknownInADeployOnBusyMachines() throws InterruptedException {
     Scenario scenario = readSchedule("deploy-on-busy-machines");
-    LongStream seeds = LongStream.range(scenario.seed(), scenario.seed() + 4);
+    LongStream seeds = LongStream.range(scenario.seed(), scenario.seed() + 8);
 
     assertThat(runScenarios(seeds.mapToObj(scenario::withSeed)))
         .filteredOn(report -> report.membership().evictionCount() == 0)
