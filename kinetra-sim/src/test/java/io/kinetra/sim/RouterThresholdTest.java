@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,5 +35,23 @@ class RouterThresholdTest {
     assertThat(report.latency().p99() > FLUSH_DELAY_MILLIS)
         .as("p99=%s ms shows routers", report.latency().p99())
         .isEqualTo(expectsRouters);
+  }
+
+  @Test
+  void reportsNoHostAsUnavailableForAShortPauseBehindDirectLinks() {
+    String scenario =
+        """
+        duration: 4s
+        cluster: {nodes: 128, machines: 16, node_cores: 8}
+        workload: {actors: 2000, rate: 200}
+        faults: [{at: 1s, type: pause, nodes: {machines: [5]}, length: 900ms}]
+        """;
+
+    Report report =
+        ScenarioRunner.run(ScenarioReader.readText(scenario), SimulationOptions.DEFAULT);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.refusals()).doesNotContainKey("unavailable");
+    assertThat(report.requests().unknown()).isZero();
   }
 }

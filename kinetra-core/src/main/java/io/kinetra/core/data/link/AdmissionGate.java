@@ -208,6 +208,18 @@ final class AdmissionGate {
         .tryAdmitOneWay(table.nowNanos, level - ONE_WAY_LEVEL_OFFSET, length, burstBytes);
   }
 
+  /**
+   * Returns whether the path to {@code slot} has been stalled for longer than a busy loop explains.
+   */
+  boolean hasLastingStall(int slot) {
+    Link link = table.findLink(slot);
+    return routed.isSilent(slot)
+        && (link == null
+            || link.queue == null
+            || !routed.isDirect(slot)
+            || table.nowNanos - link.queue.waitStartNanos > MAX_SILENCE_NANOS);
+  }
+
   /** A peer that sends nothing cannot report its share. */
   private boolean isSilent(Link link) {
     SendQueue queue = link.queue;

@@ -293,6 +293,11 @@ public final class LinkLayer implements Loop {
     return (table.counters.stalledLinkCount > 0 || routed.hasRecovery()) && routed.isStalled(slot);
   }
 
+  /** Returns whether the stall of {@code slot} has lasted for about 1.2 s. */
+  public boolean hasLastingStall(int slot) {
+    return gate.hasLastingStall(slot);
+  }
+
   /** Returns whether messages from this node to itself wait for the next poll. */
   public boolean hasLocalMessages() {
     return loopback.hasMessages();

@@ -460,8 +460,7 @@ final class RouteChanges extends DataComponent {
       if (routes.tryDivert(retry.key(), slot, /* isNewRequest= */ false) && isAlone) {
         return tryResendRequest(request, routes.reroute(retry.key(), -1, slot), retry, isAlone);
       }
-      requests.refuse(
-          request, cluster.isUnresponsive(slot) ? Refusal.UNAVAILABLE : Refusal.OVERLOADED);
+      requests.refuse(request, routes.explainRefusal(slot));
       return false;
     }
     requests.remove(request);

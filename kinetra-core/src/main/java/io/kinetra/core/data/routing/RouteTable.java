@@ -1,6 +1,7 @@
 package io.kinetra.core.data.routing;
 
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
@@ -287,6 +288,13 @@ final class RouteTable extends DataComponent {
     return sender.trySendRequest(slot, envelope)
         || (failoverBudget.tryTakePriority(slot, envelope, anchors)
             && sender.trySendWithPriority(slot, envelope));
+  }
+
+  /** Returns why {@code slot} did not admit a request; a short stall may be mere slowness. */
+  Refusal explainRefusal(int slot) {
+    return cluster.isMarkedDead(slot) || links.hasLastingStall(slot)
+        ? Refusal.UNAVAILABLE
+        : Refusal.OVERLOADED;
   }
 
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */

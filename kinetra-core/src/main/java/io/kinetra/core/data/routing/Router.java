@@ -407,9 +407,9 @@ public final class Router extends DataComponent {
       return null;
     }
     // A stalled link takes one-way messages until its queue is full.
-    return envelope.type() != DataMessageType.TELL && cluster.isUnresponsive(slot)
-        ? Refusal.UNAVAILABLE
-        : Refusal.OVERLOADED;
+    return envelope.type() == DataMessageType.TELL
+        ? Refusal.OVERLOADED
+        : routes.explainRefusal(slot);
   }
 
   /**
