@@ -1,0 +1,11 @@
+# A caller keeps its route to the former host of an actor that has answered
+
+**Found** once by the independent check's `routers` schedule. A model-written design review named the likely cause.
+
+**Cause.** A request travels in a move's buffer, and the target answers it. Only a bounce changed a route, so the caller's still led to the source. If that paused, the calls failed until its eviction.
+
+**Fix.** A reply from another member than the request went to begins a route change to that member. It flushes the old route first, like any other, so the order holds.
+
+**Test.** `RouteUpdateTest.reachesAMovedActorThatHasAnsweredWhileItsFormerHostIsPaused` failed on all four seeds before. The original run was not repeated.
+
+**Limit.** A caller that has not reached the actor since its move still has the old route, and its calls wait for a paused former host.
