@@ -45,6 +45,11 @@ for 40 to 240 ms at once. All nodes are `slow` by the factor. One run each, and 
 
 What remains is a stalled router that drains its backlog. The tail cannot fall below the stalls on a request's path.
 
+### Cost without overload
+
+Two real processes with 4,000 matches at 9 Hz, alternately before and after the first commit, on a busy machine. Whole runs took 12.6, 15.5 and 15.2 s of CPU time before,
+and 15.3, 20.6 and 13.6 s after. The noise exceeds any difference, so a cost of a few percent would not show.
+
 ## Wrong guesses
 
 - **A budget for each poll suffices.** It does for local ticks. Where 30 nodes share a core, each poll has few ticks, and their cost falls on routers.
