@@ -27,8 +27,11 @@ final class Mover extends DataComponent {
   /** Requests wait for several round trips in a move, and must not be refused. */
   private static final long PREPARATION_TIMEOUT_NANOS = 150_000_000;
 
-  /** One poll of a starved loop can take as long as {@link #PREPARATION_TIMEOUT_NANOS}. */
-  private static final long RELIEF_PREPARATION_TIMEOUT_NANOS = 500_000_000;
+  /**
+   * One poll of a starved loop can take as long as {@link #PREPARATION_TIMEOUT_NANOS}. Four round
+   * trips of this length are the most that a request waits for a move.
+   */
+  private static final long RELIEF_PREPARATION_TIMEOUT_NANOS = 250_000_000;
 
   private static final long BUSY_REST_NANOS = 2_000_000_000;
   private static final long IMMOVABLE_REST_NANOS = 60_000_000_000L;
@@ -44,6 +47,7 @@ final class Mover extends DataComponent {
   private final MoveBudget budget;
   private final Int2IntOpenHashMap immovableCountsByKind = new Int2IntOpenHashMap(0);
   private final Int2LongOpenHashMap restEndsByKind = new Int2LongOpenHashMap(0);
+  private int pendingReliefCount;
 
   Mover(
       DataContext context,
@@ -123,13 +127,22 @@ final class Mover extends DataComponent {
   /** Like {@link #startMoves}, with the preparation timeout for a saturated loop. */
   void startReliefMoves(List<PlacedActor> actors, int slot) {
     actors.forEach(unused -> budget.spend());
+    pendingReliefCount += actors.size();
     outbound.startGroupMove(
         actors,
         slot,
         MoveCause.LOAD,
         REQUEST,
         RELIEF_PREPARATION_TIMEOUT_NANOS,
-        this::handleResult);
+        (actor, result) -> {
+          pendingReliefCount--;
+          handleResult(actor, result);
+        });
+  }
+
+  /** Returns whether a move of {@link #startReliefMoves} has yet to end. */
+  boolean hasPendingRelief() {
+    return pendingReliefCount > 0;
   }
 
   void startCanaryMove(PlacedActor actor, int slot) {

@@ -242,7 +242,8 @@ public final class PlacementPolicy extends DataComponent implements Drain.Planne
 
   /** A saturated node is full however few messages it handles, so no peer would ask for any. */
   private void offerLoad() {
-    int slot = exchange.drawReliefSlot();
+    // Moves add work to the loop, so overlapping batches would lengthen each other's pauses.
+    int slot = mover.hasPendingRelief() ? -1 : exchange.drawReliefSlot();
     if (slot < 0) {
       return;
     }
