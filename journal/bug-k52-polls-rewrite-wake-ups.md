@@ -14,7 +14,7 @@ Reminders waited behind those rows, which have the time 0.
 - A poll renews its host first, and takes 256 rows with a real time besides the earliest 1,024.
 - Leases are revoked in batches after a step of the clock, and a poller whose starts a busy store refuses waits a second.
 
-The same run now makes 8,600 updates in all, and fires all 30 reminders. It was not run with more actors.
+The same run now makes 8,600 updates in all, and fires all 30 reminders. With 1,050,000 actors it makes 11,500.
 
 **Tests.** The first three of `BusyDatabaseTest`, and `BusyStoreTest.declaresNoHostNewAfterAnOutage`. `restartsTheActorsOfAHostThatWasEvictedDuringAnOutage` covers what the
 rule about gaps was for.
