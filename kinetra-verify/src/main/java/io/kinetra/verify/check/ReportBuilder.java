@@ -21,7 +21,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -131,7 +131,7 @@ final class ReportBuilder {
         listed,
         violationCount,
         violationCount == 0
-            ? Map.of()
+            ? new TreeMap<>()
             : Violations.sumCounts(violations.stream().map(Violations::getCountsByLabel)),
         digest,
         durationSeconds,

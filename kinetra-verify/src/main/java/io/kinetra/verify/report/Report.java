@@ -73,7 +73,7 @@ public record Report(
   /** A stored report of release 0.1.0 lacks these fields. */
   public Report {
     oneWayMessages = Objects.requireNonNullElse(oneWayMessages, OneWayMessages.NONE);
-    violationCounts = Objects.requireNonNullElse(violationCounts, Map.of());
+    violationCounts = Objects.requireNonNullElse(violationCounts, new TreeMap<>());
     ledger = Objects.requireNonNullElse(ledger, List.of());
     faults = Objects.requireNonNullElse(faults, FaultFigures.NONE);
     ownerSample = Objects.requireNonNullElse(ownerSample, OwnerSample.NONE);

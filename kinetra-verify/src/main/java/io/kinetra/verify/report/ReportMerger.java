@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -91,7 +90,8 @@ public final class ReportMerger {
         Violations.sumCounts(
             Stream.concat(
                 parts.stream().map(Report::violationCounts),
-                added.stream().map(violation -> Map.of(violation.formatLabel(), 1L)))),
+                added.stream()
+                    .map(violation -> Collections.singletonMap(violation.formatLabel(), 1L)))),
         computeDigest(),
         findMax(Report::durationSeconds),
         findMax(Report::wallSeconds),
