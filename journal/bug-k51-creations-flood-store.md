@@ -33,6 +33,9 @@ One run each, with the same database.
 | 1,000,000 replicated | 6,683 | 0 | 0 of 2,389 |
 | 1,000,000 durable | 8,805 | 0 | 12 of 2,413 |
 
+In one run of `fleet-replicated-many`, no collapse remained, and an actor took 2.7 row writes. It still had 746 violations of P5, which are untraced. Four of its log lines blamed another client,
+probably for a node's transaction between two messages, so one younger than the lock timeout no longer counts. That change has not run there.
+
 **Tests.** `BusyStoreTest`, whose simulated store shares a rate of rows among its running batches (`StoreCapacity`), and `BusyDatabaseTest`. Scenarios still have an unlimited store.
 
 **Cost.** `create` and requests that would start an actor can be `OVERLOADED`. Until the limit applies, a node admits whatever arrives in 0.45 s. One-way messages are never refused for it, because nobody would

@@ -87,11 +87,14 @@ final class PostgresDialect implements SqlDialect {
           + STATEMENT_TIMEOUT_SECONDS
           + " seconds'";
 
-  /** Another user's query is hidden, and so lacks the tag. */
+  /**
+   * Another user's query and times are hidden. A node's transaction waits for its client too, but
+   * for less than the lock timeout.
+   */
   private static final String HAS_FOREIGN_TRANSACTION_SQL =
       "EXISTS (SELECT FROM pg_prepared_xacts) OR EXISTS (SELECT FROM pg_stat_activity"
           + " WHERE datname = current_database() AND usename IS NOT NULL AND backend_xid IS NOT NULL"
-          + " AND (query NOT LIKE '"
+          + " AND coalesce(xact_start < now() - interval '200 ms', true) AND (query NOT LIKE '"
           + STATEMENT_TAG
           + "%' OR wait_event IN ('ClientRead', 'ClientWrite')))";
 
