@@ -19,4 +19,7 @@ The existing steps follow: the new holder becomes the pair by itself once it has
 
 **Tests.** `PairRepairTest.confirmsEachNameByItsOwnCopyAfterTheLossOfBothHolders` and `namesARemovedHeirUntilTheNewHolderHasEveryName`. Both models have the step.
 
+On real processes, six nodes on four cores, the longest outage of a name was 10.0 s with 2,500 states. With 4,000 and tests beside it, it was 22 s, because small states
+that were taken over waited behind the first copies of large ones. With short first copies ahead, and nothing beside it, it was 9.5 s. For that long, about a fifth of the calls were refused for unconfirmed changes; that wait has not been traced.
+
 **Cost.** Two more pair changes for such a host. Its two new holders are filled one after the other, so the first is complete sooner, and the second no sooner.

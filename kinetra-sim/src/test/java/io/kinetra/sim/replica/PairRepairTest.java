@@ -116,10 +116,11 @@ class PairRepairTest {
         assertThat(host.confirmedSequences.get(CopyingHost.getKey(0))).isEqualTo(sequence);
       }
       host.writeRange(100, 1, 1_000_000);
+      host.writeRange(101, 1, 1_000);
       cluster.nodes.runFor(ofSeconds(1));
 
       assertThat(host.confirmedSequences)
-          .containsKey(CopyingHost.getKey(100))
+          .containsKeys(CopyingHost.getKey(100), CopyingHost.getKey(101))
           .doesNotContainKey(CopyingHost.getKey(99));
     }
   }
