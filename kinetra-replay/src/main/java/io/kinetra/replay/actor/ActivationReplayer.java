@@ -237,7 +237,7 @@ final class ActivationReplayer {
             .filter(text -> !text.isEmpty())
             .findFirst()
             .orElse("");
-    if (!difference.isEmpty() && tryExplainByAssumption(current, difference)) {
+    if (!difference.isEmpty() && tryExplainByAssumption(current)) {
       return false;
     }
     String exception =
@@ -262,7 +262,7 @@ final class ActivationReplayer {
   }
 
   /** The step is not shown, because it may never have happened. */
-  private boolean tryExplainByAssumption(ActivationRunner current, String difference) {
+  private boolean tryExplainByAssumption(ActivationRunner current) {
     String assumption = current.getAssumption(context.isSameBuild());
     if (assumption.isEmpty()) {
       return false;
