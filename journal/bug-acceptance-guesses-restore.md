@@ -21,7 +21,7 @@ A file of 0.4.0 has no epoch. It precedes its reader's first view, so `discard` 
 
 **Rejected.** A default of `keep` is K15, and one of `discard` is this bug. The writers' counters could prove that a database lacks no save, but a standby that lags would still need the statement, and the rule would no longer fit into a sentence.
 
-**Tests.** `StoreAcceptanceTest.replacesNoFinalStateUnannounced` for each policy, `keepsTheFinalStatesAfterARollingRestartInTheOutage` and `discardsTheFinalStatesOfRelease040`;
+**Tests.** `FinalStateAcceptanceTest.replacesNoFinalStateUnannounced` for each policy, `keepsTheFinalStatesAfterARollingRestartInTheOutage` and `discardsTheFinalStatesOfRelease040`;
 `FinalStatesOptionTest` on SQLite; `ReplicatedStopTest.usesTheFinalStatesOnAMovedDatabaseOnlyWithAPolicy` on PostgreSQL.
 
 **Cost.** After a stop that has left final states, a script that runs a plain `store accept` fails until it has the option. The epoch row and the store's summary end with two numbers, which 0.4.0 ignores.

@@ -9,6 +9,6 @@ K104: actors that a restored backup lacked were listed as lost, and those with a
 
 **Fix.** A row without a state stays absent, as that of a durable actor does. A holder's copy proves nothing against a row with the same claim, because its host may have run on.
 
-**Tests.** `StoreAcceptanceTest.reportsNoLossForTheOldCopiesOfAHolder` and `createsNoActorThatARestoredDatabaseLacks`.
+**Tests.** `FinalStateAcceptanceTest.reportsNoLossForTheOldCopiesOfAHolder` and `createsNoActorThatARestoredDatabaseLacks`.
 
 **Not done.** The file stays until the next graceful stop. Deleting it earlier would not help a node that first starts after the acceptance.

@@ -13,7 +13,7 @@ It was decided with [K15](bug-k15-final-states-after-restore.md): for a final st
 
 **Rejected on paper.** Continuing from the copy without a loss: the database may lack a later activation too. Reading the claim before every load: it doubles the calls of each recovery.
 
-**Tests.** `StoreAcceptanceTest.keepsASurvivingCopyThatIsNewerThanTheAcceptedRow` and `replacesNoFinalStateUnannounced`, and the mutant `ACCEPTED_ROW_WINS` of `models/ledger.pml`.
+**Tests.** `FinalStateAcceptanceTest.keepsASurvivingCopyThatIsNewerThanTheAcceptedRow` and `replacesNoFinalStateUnannounced`, and the mutant `ACCEPTED_ROW_WINS` of `models/ledger.pml`.
 
 **Cost.** One more load for each such start. After a restore, `cluster lost` also lists the actors that ran only at the stop.
 

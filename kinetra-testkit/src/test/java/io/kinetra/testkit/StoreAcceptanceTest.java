@@ -2,150 +2,18 @@ package io.kinetra.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.api.ActorKind;
-import io.kinetra.api.ActorRef;
-import io.kinetra.api.Codecs;
-import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.api.Outcome;
-import io.kinetra.api.Reply;
-import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.data.ledger.FinalState;
-import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.sim.SimulatedCluster;
-import io.kinetra.store.CheckpointStore.Writer;
-import io.kinetra.store.DeliveryFailure;
-import io.kinetra.store.DurableActor;
-import io.kinetra.store.DurableContext;
-import io.kinetra.store.DurableKind;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What remains of confirmed saves when an operator accepts a database that lacks them. */
-class StoreAcceptanceTest {
-  private static final int NAME_COUNT = 60;
-  private static final long READ = 0;
-  private static final long STOP = -1;
-  private static final long PAY = -2;
-  private static final long THROW = -3;
-
-  private final StandbyStore store = new StandbyStore();
-  private final Map<String, Long> lostStates = new HashMap<>();
-  private final List<Outcome<?>> deliveryFailures = new ArrayList<>();
-  private DurableKind<Long, Long, Long> definition =
-      DurableKind.of("wallet", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Wallet::new);
-  private ActorKind<Long, Long> kind;
-  private SimulatedCluster cluster;
-  private int cutOffNode = -1;
-  private boolean isCutOff;
-
-  private final class Wallet implements DurableActor<Long, Long, Long> {
-    @Override
-    public void onMessage(
-        DurableContext<Long, Long, Long> context, Long message, Reply<Long> reply) {
-      if (message == STOP) {
-        context.stop();
-      } else if (message == THROW) {
-        throw new IllegalStateException("planted");
-      } else if (message == PAY) {
-        context.tellDurably(kind.getRef("w0"), 5L);
-      } else if (message != READ) {
-        context.persist(context.getState() + message);
-      }
-      reply.send(context.getState());
-    }
-
-    @Override
-    public Optional<Long> onStateLoss(ActorRef<Long, Long> self, Long newestState) {
-      lostStates.put(self.getName(), newestState);
-      return Optional.of(newestState);
-    }
-
-    @Override
-    public void onDeliveryFailure(
-        DurableContext<Long, Long, Long> context, DeliveryFailure failure) {
-      deliveryFailures.add(failure.outcome());
-    }
-  }
-
-  @AfterEach
-  void closeCluster() {
-    cluster.close();
-  }
-
-  private void startCluster(int nodeCount) {
-    kind = definition.toKind();
-    cluster =
-        SimulatedCluster.builder(1, nodeCount)
-            .addNodeApplication(node -> store.connect(() -> isCutOff || node == cutOffNode))
-            .addApplication(builder -> builder.addKind(kind))
-            .start();
-    runSeconds(5);
-    assertThat(askAll(10)).containsOnly(10L);
-    runSeconds(1);
-  }
-
-  private void runSeconds(int seconds) {
-    cluster.runFor(Duration.ofSeconds(seconds));
-  }
-
-  private long ask(String name, long message) {
-    int node = cluster.getProcesses().get(0).getNode().getIndex();
-    Outcome<Long> outcome = cluster.ask(node, kind.getRef(name), message);
-    assertThat(outcome).as(name).isInstanceOf(Outcome.Ok.class);
-    return ((Outcome.Ok<Long>) outcome).value();
-  }
-
-  private List<Long> askAll(long message) {
-    return IntStream.range(0, NAME_COUNT).mapToObj(index -> ask("w" + index, message)).toList();
-  }
-
-  /** Leaves each wallet with 15 coins, of which the standby has 10. */
-  private void failPrimary() {
-    store.isStandbyLagging = true;
-    assertThat(askAll(5)).containsOnly(15L);
-    store.isDown = true;
-    runSeconds(2);
-  }
-
-  private void acceptStandby() throws Exception {
-    acceptStandby(/* policy= */ null);
-  }
-
-  private void acceptStandby(FinalStatePolicy policy) throws Exception {
-    store.promoteStandby();
-    runSeconds(3);
-    store.acceptStore(cluster, policy);
-  }
-
-  private void stopCluster() {
-    cluster.forceLeave(
-        cluster.getProcesses().stream().mapToInt(node -> node.getNode().getIndex()).toArray());
-    cluster.runUntil("the stop", Duration.ofSeconds(15), () -> cluster.getProcesses().isEmpty());
-  }
-
-  private void assertStoredCoins(long expected) {
-    stopCluster();
-    for (int index = 0; index < NAME_COUNT; index++) {
-      byte[] row = store.primary.load(new Writer("wallet", "w" + index, Long.MAX_VALUE)).state();
-      assertThat(Codecs.LONG.decode(new WireReader().wrap(row))).isEqualTo(expected);
-    }
-    assertThat(lostStates).isEmpty();
-  }
-
+class StoreAcceptanceTest extends AcceptanceFixture {
   /** The rows of a single host are complete. */
   @Test
   void savesAReplicatedActorWhoseRowIsComplete() throws Exception {
@@ -465,15 +333,6 @@ class StoreAcceptanceTest {
     assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
   }
 
-  private void restartNodesInTurn() {
-    for (int node : new int[] {2, 1, 0}) {
-      cluster.leave(node);
-      cluster.runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(node));
-      cluster.restart(node);
-      runSeconds(8);
-    }
-  }
-
   /** Lets another cluster take the store over, leave each wallet with 110 coins, and stop. */
   private void saveInSecondCluster() {
     SimulatedCluster first = cluster;
@@ -527,130 +386,5 @@ class StoreAcceptanceTest {
     runSeconds(5);
 
     assertThat(askAll(READ)).containsOnly(110L);
-  }
-
-  /** Leaves the standby with complete rows of 10 coins, and the running wallets with 15. */
-  private void failPrimaryAfterRowsHaveOpened(int nodeCount) {
-    definition = definition.withReplication();
-    startCluster(nodeCount);
-    askAll(STOP);
-    runSeconds(3);
-    failPrimary();
-  }
-
-  @Test
-  void keepsASurvivingCopyThatIsNewerThanTheAcceptedRow() throws Exception {
-    failPrimaryAfterRowsHaveOpened(2);
-    cluster.crash(0);
-    runSeconds(6);
-    cluster.restart(0);
-    runSeconds(15);
-
-    acceptStandby();
-    runSeconds(10);
-
-    assertThat(askAll(READ)).containsOnly(15L);
-  }
-
-  @ParameterizedTest(name = "isRefusedAtStop={0}, policy={1}")
-  @CsvSource({"false, KEEP", "true, KEEP", "false, DISCARD", "true, DISCARD", "false,", "true,"})
-  void replacesNoFinalStateUnannounced(boolean isRefusedAtStop, FinalStatePolicy policy)
-      throws Exception {
-    failPrimaryAfterRowsHaveOpened(3);
-    if (isRefusedAtStop) {
-      store.promoteStandby();
-      runSeconds(3);
-    }
-    restartWithFinalStates();
-
-    acceptStandby(policy);
-    runSeconds(15);
-
-    assertThat(askAll(READ)).containsOnly(policy == FinalStatePolicy.DISCARD ? 10L : 15L);
-    assertThat(lostStates).hasSize(policy == FinalStatePolicy.KEEP ? 0 : NAME_COUNT);
-  }
-
-  /** No process that writes the files has ever read the store. */
-  @Test
-  void keepsTheFinalStatesAfterARollingRestartInTheOutage() throws Exception {
-    failPrimaryAfterRowsHaveOpened(3);
-    restartNodesInTurn();
-    restartWithFinalStates();
-
-    acceptStandby(FinalStatePolicy.KEEP);
-    runSeconds(15);
-
-    assertThat(askAll(READ)).containsOnly(15L);
-    assertThat(lostStates).isEmpty();
-  }
-
-  @Test
-  void discardsTheFinalStatesOfRelease040() throws Exception {
-    failPrimaryAfterRowsHaveOpened(3);
-    restartWithFinalStates(
-        state -> new FinalState(state.clusterId(), LastStore.NONE, null, state.remnant()));
-
-    acceptStandby(FinalStatePolicy.DISCARD);
-    runSeconds(15);
-
-    assertThat(askAll(READ)).containsOnly(10L);
-  }
-
-  private void restartWithFinalStates() {
-    restartWithFinalStates(UnaryOperator.identity());
-  }
-
-  private void restartWithFinalStates(UnaryOperator<FinalState> converter) {
-    cluster.forceLeave(0, 1, 2);
-    runSeconds(3);
-    List<List<FinalState>> states =
-        cluster.getProcesses().stream()
-            .map(node -> node.getDataLoop().listFinalStates().stream().map(converter).toList())
-            .toList();
-    cluster.crash(0, 1, 2).restart(0, 1, 2);
-    IntStream.range(0, 3)
-        .forEach(node -> cluster.getProcess(node).getDataLoop().addFinalStates(states.get(node)));
-    runSeconds(15);
-  }
-
-  @Test
-  void createsNoActorThatARestoredDatabaseLacks() throws Exception {
-    definition = definition.withReplication();
-    store.isStandbyLagging = true;
-    startCluster(3);
-    store.isDown = true;
-    restartWithFinalStates();
-
-    acceptStandby(FinalStatePolicy.DISCARD);
-    runSeconds(15);
-
-    assertThat(askAll(READ)).containsOnly(0L);
-    assertThat(lostStates).isEmpty();
-  }
-
-  /** Node 2 has the file of an earlier stop, with copies whose hosts have run on. */
-  @ParameterizedTest(name = "policy={0}")
-  @NullSource
-  @EnumSource(FinalStatePolicy.class)
-  void reportsNoLossForTheOldCopiesOfAHolder(FinalStatePolicy policy) throws Exception {
-    definition = definition.withReplication();
-    startCluster(3);
-    store.isDown = true;
-    cluster.forceLeave(2);
-    List<FinalState> states = cluster.getProcess(2).getDataLoop().listFinalStates();
-    cluster.crash(2);
-    store.isDown = false;
-    runSeconds(10);
-    acceptStandby(policy);
-    runSeconds(5);
-    assertThat(askAll(5)).containsOnly(15L);
-    askAll(STOP);
-    runSeconds(3);
-
-    cluster.restart(2).getProcess(2).getDataLoop().addFinalStates(states);
-    runSeconds(20);
-
-    assertThat(askAll(READ)).containsOnly(15L);
-    assertThat(lostStates).isEmpty();
   }
 }
