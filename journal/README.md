@@ -106,6 +106,15 @@ Each `bug-*.md` records one bug: who found it, how it showed, its cause, its fix
 | [fleet-faults](fleet-faults.md) | What the busy fleet showed, and every run | Yes |
 | [fleet-anchors](fleet-anchors.md) | The busy fleet with anchors, 40 processes, and a lost zone | Yes |
 | [fleet-time](fleet-time.md) | Where the time goes on 40 machines, beside its limits | Yes |
+| [fleet-time-0.5.0](fleet-time-0.5.0.md) | The same before and after the next six changes, and each target | Yes |
+| [anchor-routes](anchor-routes.md) | A first attempt goes to the anchor's host | Yes |
+| [direct-sends](direct-sends.md) | Processes send directly where a router would not batch | Yes |
+| [local-targets](local-targets.md) | An actor remembers the local actors that it tells | Yes |
+| [timer-backpressure](timer-backpressure.md) | Actors' timers are released as fast as the loop runs them | Yes |
+| [saturation-relief](saturation-relief.md) | A saturated loop moves groups to members with spare time | Yes |
+| [failover-time](failover-time.md) | Restarts of lost names have a budget of their own | Yes |
+| [store-cost-of-starts](store-cost-of-starts.md) | A replicated start writes only what has changed | Yes; the target was missed |
+| [repair-window](repair-window.md) | A repair's window follows the link's queue | Yes |
 | [external-faults](external-faults.md) | Faults from outside on the busy fleet, and an upper bound on clock errors | Yes |
 | [open-failures](open-failures/README.md) | The schedules that still fail | No decision |
 | [cold-start](cold-start.md) | An automatic class archive, and compilers at a lower priority | Yes |
