@@ -275,14 +275,7 @@ final class HistoryBuilder {
     }
     gaps.forEach(
         gap -> warnOfInterval("gap in the recording", node, gap.startNanos(), gap.endNanos()));
-    for (Interval stall : toRunTimes(survey, survey.dataLoop.stalls)) {
-      warnOfInterval(
-          "an eviction follows an unexplained stall of the data loop",
-          node,
-          stall.startNanos(),
-          stall.endNanos());
-      gaps.add(stall);
-    }
+    addStalls(survey, gaps);
     boolean hasLeft =
         (isEndRecorded && (survey.hasLeft || (survey.hasDataStop && !survey.gaps.isEmpty())))
             || (hasEnded
@@ -317,6 +310,17 @@ final class HistoryBuilder {
         survey.requestCount,
         survey.countedNanos,
         clocks.get(survey.process.index()).measureSkewNanos(survey) - originUnixNanos);
+  }
+
+  private void addStalls(ProcessSurvey survey, List<Interval> gaps) {
+    for (Interval stall : toRunTimes(survey, survey.dataLoop.stalls)) {
+      warnOfInterval(
+          "an eviction follows an unexplained stall of the data loop",
+          survey.node,
+          stall.startNanos(),
+          stall.endNanos());
+      gaps.add(stall);
+    }
   }
 
   private List<Recovery> listRecoveries(ProcessSurvey survey) {
