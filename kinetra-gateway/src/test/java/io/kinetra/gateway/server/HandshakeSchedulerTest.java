@@ -60,7 +60,8 @@ class HandshakeSchedulerTest {
   void closeLinks() {
     for (Link link : links) {
       for (EmbeddedChannel channel : List.of(link.client(), link.server())) {
-        channel.unsafe().closeForcibly();
+        channel.pipeline().close();
+        channel.runPendingTasks();
         channel.releaseOutbound();
       }
     }
