@@ -99,6 +99,25 @@ class FinalStateTest {
     assertStates(2);
   }
 
+  /** The holders query the host during the recovery's fence, in which it cannot write a row. */
+  @SimulationTest(seedCount = 3)
+  void continuesFromTheCopiesIfAHostCrashesBeforeItWritesItsFinalStates(SimulationRun run) {
+    stopWithoutStore(run);
+    counters.store.isDown = false;
+    assertThat(statesByNode.get(2)).anyMatch(FinalState::isProven);
+
+    restartNodes(0, 1, 2);
+    cluster.runUntil(
+        "the recovery",
+        Duration.ofSeconds(10),
+        () -> cluster.getProcesses().stream().allMatch(node -> node.getClusterState().isMember()));
+    counters.runSeconds(2);
+    cluster.crash(2);
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
   @SimulationTest(seedCount = 2)
   void keepsTheStatesThroughAReleaseWithoutTheirKind(SimulationRun run) {
     stopWithoutStore(run);

@@ -428,7 +428,6 @@ final class RetainedCopies extends DataComponent {
     }
     if (copy.survivorProof != null && copy.survivorProof.precedesRecovery(winner.fencingToken())) {
       copy.isWriteOnly = true; // The winner is the reservation of a newer copy.
-      copy.isOutranked = true;
       if (!copy.keepsProofBeside(winner.fencingToken())) {
         lowerReservation(copy);
       }
@@ -473,9 +472,9 @@ final class RetainedCopies extends DataComponent {
     return time.getNowNanos() - copy.ownedNanos >= OWNER_TIMEOUT_NANOS;
   }
 
+  /** Such a copy stays beside a newer final state, whose node may fail before it writes the row. */
   private static boolean isProvable(RetainedCopy copy) {
-    return copy.remnant.source() != Source.DOUBTFUL
-        && (copy.remnant.isProven() || !copy.isOutranked);
+    return copy.remnant.source() != Source.DOUBTFUL;
   }
 
   private static Position toPosition(RetainedCopy copy) {

@@ -40,9 +40,6 @@ final class RetainedCopy {
   long retryNanos;
   boolean isClaiming;
 
-  /** Whether another member has reserved a newer copy, so that this one is only its substitute. */
-  boolean isOutranked;
-
   /** Whether the owner has reported a state as new. On a slow link, that comes during a claim. */
   boolean isSuperseded;
 
