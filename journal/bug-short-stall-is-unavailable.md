@@ -8,6 +8,6 @@ The fleet's reports do not name the refusing code, so the cause was confirmed on
 **Fix.** The reason is `overloaded` until the member has been silent for 1.2 s or is marked dead. The gate refuses the same requests as before.
 
 **Open.** A later run with faults, also without this fix, had 3,652 violations of P5 around moves off a machine that lost over half of its time. This cause may explain only some of them.
-A request is also `unavailable` if it spends too much of its timeout in a move's buffer, in a link, or waiting for a redirect. Those reasons are unchanged.
+A request is also `unavailable` if it spends too much of its timeout in a move's buffer, in a link, or waiting for a redirect. [Those reasons have changed since](bug-slow-redirect-is-unavailable.md).
 
 **Test.** `RouterThresholdTest.reportsNoHostAsUnavailableForAShortPauseBehindDirectLinks`.

@@ -37,7 +37,7 @@ their causes is not established. Unless noted, there are two machines with one c
 | 36 | Moves take over 10 s (S6); in 45 s also S7. No drops | `starved-machines` (F82) |
 | 44 | Also one healthy node evicted, and 494 drops as `unavailable` | |
 | 60 | Six healthy nodes evicted (S2) | `crowded-machines` (F84) |
-| 30 with 4,000 requests a second each; only one machine is slow, by 18 | 31% and 46% of its admitted requests fail (S9) | `cold-crowded-machine` (F84) |
+| 30 with 4,000 requests a second each; only one machine is slow, by 18 | 31% and 46% of its admitted requests fail (S9) | `cold-crowded-machine` (F84), [now a regression](bug-refusals-keep-old-routes.md) |
 | 12 on three machines, routed, factors of 90 to 300 | No drops up to 180; from 220 on, evictions and drops | |
 
 With 1 MiB requests, a node that is 20 times slower answers 61% of its capacity at 3, 10 and 30 times the load (`SlowMachineTest`). At full speed the network is the limit, and it answers 99.7%.

@@ -18,6 +18,7 @@ import io.kinetra.core.data.placement.StartPlacer;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.Resolution;
+import io.kinetra.core.data.routing.DeadLetters;
 import io.kinetra.core.data.routing.NodeRequestSender;
 import io.kinetra.core.data.routing.Responder;
 import io.kinetra.core.wire.DataMessageType;
@@ -444,7 +445,7 @@ public final class Deliveries extends DataComponent {
   /** Handles a message for an actor that is running. */
   private @Nullable Refusal dispatch(HostedActor actor, Delivery message) {
     if (!actor.tryAcceptInOrder(cluster.getView(), message.callerSlot, message.envelope)) {
-      return Refusal.UNAVAILABLE;
+      return DeadLetters.explainOvertaking(message.envelope).reason();
     }
     if (!isForHandler(actor, message.envelope)) {
       return answerWithoutHandler(actor, message);

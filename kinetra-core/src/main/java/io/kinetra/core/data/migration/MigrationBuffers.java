@@ -10,6 +10,7 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.migration.OutboundMigration.Phase;
 import io.kinetra.core.data.routing.DeadLetters;
+import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.timer.TimerGroups;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
@@ -22,6 +23,10 @@ import java.util.List;
 public final class MigrationBuffers extends DataComponent {
   private static final Outcome.Refused<?> OVERDUE =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the actor is moving or stopping");
+
+  /** A move that nobody asked for began among responsive members, so it is late by their load. */
+  private static final Outcome.Refused<?> SLOW_MOVE =
+      new Outcome.Refused<>(Refusal.OVERLOADED, "the actor is moving between busy nodes");
 
   /** Beyond these limits, of one buffer and of all, callers hold their messages. */
   private static final long MAX_BUFFER_BYTES = 4 << 20;
@@ -123,7 +128,7 @@ public final class MigrationBuffers extends DataComponent {
               message.canExpire()
                   && getElapsedShare(message.envelope(), message.receivedNanos()) > waitShare;
           if (isExpired) {
-            inbound.refuse(message, OVERDUE);
+            refuseOverdue(migration, message);
           }
           return isExpired;
         });
@@ -224,7 +229,7 @@ public final class MigrationBuffers extends DataComponent {
             () -> {
               migration.isOverdue = true;
               if (migration.isBufferOpen()) {
-                migration.messages.removeIf(this::tryRefuseRequest);
+                migration.messages.removeIf(message -> tryRefuseRequest(migration, message));
               }
             });
   }
@@ -240,12 +245,12 @@ public final class MigrationBuffers extends DataComponent {
     }
     migration.messageListener.accept(message);
     if (!actor.tryAcceptInOrder(cluster.getView(), message.slot(), message.envelope())) {
-      inbound.refuse(message, DeadLetters.OVERTAKEN);
+      inbound.refuse(message, DeadLetters.explainOvertaking(message.envelope()));
     } else if (migration.phase == Phase.STOPPING
         && migration.request.admitsActorMessages()
         && message.envelope().hasFlag(Envelope.FROM_ACTOR)) {
       deliverInOrder(migration, countBuffered(migration, message));
-    } else if (!(migration.isOverdue && tryRefuseRequest(message))) {
+    } else if (!(migration.isOverdue && tryRefuseRequest(migration, message))) {
       migration.messages.add(countBuffered(migration, message));
       if (message.isRequest() && !migration.isExpiryScheduled) {
         scheduleExpiry(migration);
@@ -286,7 +291,8 @@ public final class MigrationBuffers extends DataComponent {
           && earlier.slot() != message.slot()
           && earlier.hasCaller(cluster.getView())) {
         migration.messages.add(earlier);
-      } else if (earlier.isPending(cluster.getView()) && !(isUrgent && tryRefuseRequest(earlier))) {
+      } else if (earlier.isPending(cluster.getView())
+          && !(isUrgent && tryRefuseRequest(migration, earlier))) {
         migration.actor.deliverBuffered(earlier);
       }
     }
@@ -294,14 +300,18 @@ public final class MigrationBuffers extends DataComponent {
   }
 
   /** Refuses {@code message} if it is a request without a longer timeout of its own. */
-  private boolean tryRefuseRequest(BufferedMessage message) {
+  private boolean tryRefuseRequest(OutboundMigration migration, BufferedMessage message) {
     boolean isRefused =
         message.isRequest()
             && message.envelope().timeoutMillis() * 1_000_000L <= defaultTimeoutNanos;
     if (isRefused) {
-      inbound.refuse(message, OVERDUE);
+      refuseOverdue(migration, message);
     }
     return isRefused;
+  }
+
+  private void refuseOverdue(OutboundMigration migration, BufferedMessage message) {
+    inbound.refuse(message, migration.cause == MoveCause.DRAIN ? OVERDUE : SLOW_MOVE);
   }
 
   private BufferedMessage countBuffered(OutboundMigration migration, BufferedMessage message) {

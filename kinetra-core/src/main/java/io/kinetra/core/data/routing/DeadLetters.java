@@ -8,6 +8,8 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.DataMessageType;
+import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +24,11 @@ public final class DeadLetters extends DataComponent {
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node lost its lease");
 
   /** The refusal of a message that would be handled out of order. */
-  public static final Outcome.Refused<?> OVERTAKEN =
+  private static final Outcome.Refused<?> OVERTAKEN =
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "later messages went around an unresponsive node");
+
+  private static final Outcome.Refused<?> OVERTAKEN_REQUEST =
+      new Outcome.Refused<>(Refusal.OVERLOADED, "later messages went around a slow node");
 
   /** Kind ids come from the network, so all that no member runs share one name. */
   private static final String UNKNOWN_KIND_NAME = "unknown";
@@ -71,5 +76,10 @@ public final class DeadLetters extends DataComponent {
         }
       }
     }
+  }
+
+  /** Returns the refusal of an overtaken message. A request that can still get it was only late. */
+  public static Outcome.Refused<?> explainOvertaking(Envelope message) {
+    return message.type() == DataMessageType.TELL ? OVERTAKEN : OVERTAKEN_REQUEST;
   }
 }

@@ -18,7 +18,7 @@ final class DefaultRoutes extends DataComponent {
   /** Otherwise each call to a name that runs elsewhere pays for this many needless detours. */
   private static final int DETOURS_PER_REMOTE_NAME = 8;
 
-  /** While no name is known to run elsewhere, a refused call tries the backup this often. */
+  /** The interval at which a call that one member would refuse may probe for another host. */
   private static final long PROBE_INTERVAL_NANOS = 10_000_000;
 
   /** The time for which unused probes accumulate. */
@@ -30,7 +30,7 @@ final class DefaultRoutes extends DataComponent {
   private int[] detourBudgets = new int[0];
   private long[] refusalExpiryNanos = new long[0];
   private long lastRefusalExpiryNanos;
-  private long nextProbeNanos;
+  private long[] nextProbeNanos = new long[0];
 
   /** The view of the first message. Earlier transitions are probably those of empty shards. */
   private int firstViewNumber = Integer.MAX_VALUE;
@@ -42,6 +42,7 @@ final class DefaultRoutes extends DataComponent {
   void handleView() {
     refusalExpiryNanos = Arrays.copyOf(refusalExpiryNanos, cluster.getView().getSlotCount());
     detourBudgets = Arrays.copyOf(detourBudgets, refusalExpiryNanos.length);
+    nextProbeNanos = Arrays.copyOf(nextProbeNanos, refusalExpiryNanos.length);
   }
 
   /**
@@ -56,17 +57,23 @@ final class DefaultRoutes extends DataComponent {
     }
   }
 
-  void noteRefusal(int slot, boolean canProbe) {
+  void noteRefusal(int slot, boolean isProbe) {
+    if (isProbe) {
+      nextProbeNanos[slot] =
+          Math.max(nextProbeNanos[slot], time.getNowNanos() - PROBE_BURST_NANOS)
+              + PROBE_INTERVAL_NANOS;
+    }
     lastRefusalExpiryNanos = time.getNowNanos() + REFUSAL_HOLD_NANOS;
     refusalExpiryNanos[slot] = lastRefusalExpiryNanos;
     // A detour is free if its call would have been refused anyway.
-    if (detourBudgets[slot] > 0) {
-      addToBudget(slot, 1);
-    } else if (canProbe && nextProbeNanos <= time.getNowNanos()) {
-      nextProbeNanos =
-          Math.max(nextProbeNanos, time.getNowNanos() - PROBE_BURST_NANOS) + PROBE_INTERVAL_NANOS;
+    if (detourBudgets[slot] > 0 || isProbe) {
       addToBudget(slot, 1);
     }
+  }
+
+  /** Returns whether a call that {@code slot} has refused may look for another host. */
+  boolean isProbeDue(int slot) {
+    return nextProbeNanos[slot] <= time.getNowNanos() && !cluster.isShedding(cluster.getSelfSlot());
   }
 
   int selectSlot(int shard) {

@@ -7,11 +7,13 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +42,18 @@ final class PendingRequests extends DataComponent {
   /** For each slot and shard, the id of its last request up to {@link #indexedId}. */
   private final Long2LongOpenHashMap lastIdsByTarget = new Long2LongOpenHashMap(0);
 
+  /**
+   * For each slot, the last request that has ended without that member's answer. It and earlier
+   * ones may be in flight until the member has answered a later one.
+   */
+  private final Int2LongOpenHashMap unconfirmedIdsBySlot = new Int2LongOpenHashMap(0);
+
   private long indexedId;
   private long lastId;
   private ObjIntConsumer<Call<?>> moveListener = (request, slot) -> {};
+
+  /** Returns the reason for a request that ends while it is held here. */
+  Function<Call<?>, Refusal> expiryExplainer = request -> Refusal.UNAVAILABLE;
 
   PendingRequests(DataContext context) {
     super(context);
@@ -88,8 +99,12 @@ final class PendingRequests extends DataComponent {
   }
 
   /** Removes {@code request}; returns false if it already had its outcome. */
-  @SuppressWarnings("ReferenceEquality") // Requests have identity.
   boolean remove(Call<?> request) {
+    return remove(request, NOT_IN_FLIGHT);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Requests have identity.
+  private boolean remove(Call<?> request, int answerSlot) {
     int index = getIndex(request.id);
     if (ring[index] == request) {
       ring[index] = null;
@@ -99,7 +114,18 @@ final class PendingRequests extends DataComponent {
     if (--count == 0) {
       nextScanNanos = Long.MAX_VALUE;
     }
+    if (request.slot >= 0 && request.slot != answerSlot) {
+      unconfirmedIdsBySlot.mergeLong(request.slot, request.id, Math::max);
+    } else if (!unconfirmedIdsBySlot.isEmpty()
+        && unconfirmedIdsBySlot.getOrDefault(request.slot, Long.MAX_VALUE) < request.id) {
+      unconfirmedIdsBySlot.remove(request.slot);
+    }
     return true;
+  }
+
+  /** Returns whether {@code slot} may yet receive or return a request for the shard of a name. */
+  boolean mayBeInFlight(int slot, ActorKey key) {
+    return unconfirmedIdsBySlot.containsKey(slot) || findLast(slot, key) != null;
   }
 
   /** Returns the matching requests in the order of their ids. */
@@ -119,7 +145,7 @@ final class PendingRequests extends DataComponent {
 
   /**
    * Returns the last request to {@code slot} for the shard of {@code key}, if it is unanswered.
-   * Only a stall needs the index, so it is updated here and not for each request.
+   * Only a stall or a refusal needs the index, so it is updated here and not for each request.
    */
   @Nullable Call<?> findLast(int slot, ActorKey key) {
     if (lastId - indexedId > ring.length || lastIdsByTarget.size() > ring.length + count) {
@@ -147,7 +173,7 @@ final class PendingRequests extends DataComponent {
   /** The reply may come from another node than the request went to, if the actor has migrated. */
   void handleReply(long id, int slot, int refutation, long token, byte[] payload) {
     Call<?> request = find(id);
-    if (request != null && remove(request)) {
+    if (request != null && remove(request, slot)) {
       if (request.slot != slot && request.slot >= 0) {
         moveListener.accept(request, slot);
       }
@@ -158,9 +184,10 @@ final class PendingRequests extends DataComponent {
     }
   }
 
-  void handleRejection(long id, Outcome<?> outcome) {
+  /** Ends request {@code id} for the member in {@code slot}, or for {@link #NOT_IN_FLIGHT}. */
+  void handleRejection(long id, int slot, Outcome<?> outcome) {
     Call<?> request = find(id);
-    if (request != null && remove(request)) {
+    if (request != null && remove(request, slot)) {
       complete(request, outcome);
     }
   }
@@ -190,7 +217,7 @@ final class PendingRequests extends DataComponent {
   /** Ends a request that will get no answer: refused if it is held here, and otherwise unknown. */
   void completeAsUnknown(Call<?> request, String cause) {
     if (request.slot == PendingRequests.NOT_IN_FLIGHT) {
-      refuse(request, Refusal.UNAVAILABLE);
+      refuse(request, expiryExplainer.apply(request));
     } else if (remove(request)) {
       complete(request, new Outcome.Unknown<>(cause));
     }

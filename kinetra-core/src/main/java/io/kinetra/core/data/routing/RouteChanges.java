@@ -42,9 +42,6 @@ final class RouteChanges extends DataComponent {
   /** The attempts of about 20 s, after which a name's messages wait only until they expire. */
   private static final int MAX_ONE_WAY_ATTEMPT_COUNT = 166;
 
-  /** A request with less than this part of its timeout left is refused, lest it end unknown. */
-  private static final int MIN_REMAINING_TIMEOUT_DIVISOR = 3;
-
   private static final int HELD_OVERHEAD_BYTES = 128;
   private static final Outcome.Refused<?> OVERLOADED = new Outcome.Refused<>(Refusal.OVERLOADED);
   private static final Outcome.Refused<?> UNREACHABLE =
@@ -135,6 +132,14 @@ final class RouteChanges extends DataComponent {
     return !routeChanges.isEmpty() && routeChanges.containsKey(key);
   }
 
+  /** Returns the reason for a request whose timeout has ended while it was held. */
+  Refusal explainExpiry(Call<?> request) {
+    RouteChange change = routeChanges.get(request.getTarget().key());
+    return change == null
+        ? Refusal.UNAVAILABLE
+        : routes.explainDelay(change.key, change.oldSlot, change.attempt);
+  }
+
   long getBounceCount() {
     return bounceCount;
   }
@@ -190,7 +195,7 @@ final class RouteChanges extends DataComponent {
     RouteChange change = findRouteChangeForBounce(slot, envelope);
     if (change == null) {
       sendFlush(envelope.key(), slot, envelope.id(), false);
-      refuse(envelope, DeadLetters.OVERTAKEN);
+      refuse(envelope, DeadLetters.explainOvertaking(envelope));
       return;
     }
     // A node returns the messages behind a start that it has passed on, only to keep their order.
@@ -376,9 +381,7 @@ final class RouteChanges extends DataComponent {
         scheduleRelease(continueChange(change, slot, change.attempt + 1));
         return;
       }
-      if (tryResend(queue.remove(), slot, change.attempt, isAlone)
-          && isProbing
-          && !queue.isEmpty()) {
+      if (tryResend(queue.remove(), slot, change, isAlone) && isProbing && !queue.isEmpty()) {
         requestFlush(continueChange(change, slot, 0));
         return;
       }
@@ -417,8 +420,9 @@ final class RouteChanges extends DataComponent {
     return attempt >= MAX_ONE_WAY_ATTEMPT_COUNT && ages.isExpired(held.envelope());
   }
 
-  /** Sends or refuses {@code held}; {@code attempt} is that of the name's oldest message. */
-  private boolean tryResend(Held held, int slot, int attempt, boolean isAlone) {
+  /** Sends or refuses {@code held}, which is a message of {@code change}. */
+  private boolean tryResend(Held held, int slot, RouteChange change, boolean isAlone) {
+    int attempt = change.attempt;
     Envelope message = take(held);
     // Once an older message has been accepted, those behind it start their backoff anew.
     Envelope retry =
@@ -438,7 +442,7 @@ final class RouteChanges extends DataComponent {
     } else {
       Call<?> request = requests.find(message.id());
       // A request that expired while it was held has been reported as refused.
-      if (request == null || !tryResendRequest(request, slot, retry, isAlone)) {
+      if (request == null || !tryResendRequest(request, slot, retry, change, isAlone)) {
         return false;
       }
       sentSlot = request.slot;
@@ -449,16 +453,17 @@ final class RouteChanges extends DataComponent {
   }
 
   /** Only a name's sole message may take another route, because others would lose their order. */
-  private boolean tryResendRequest(Call<?> request, int slot, Envelope retry, boolean isAlone) {
+  private boolean tryResendRequest(
+      Call<?> request, int slot, Envelope retry, RouteChange change, boolean isAlone) {
     long remainingNanos = request.deadlineNanos - time.getNowNanos();
-    if (!cluster.isLeased()
-        || remainingNanos < request.timeoutNanos / MIN_REMAINING_TIMEOUT_DIVISOR) {
-      requests.refuse(request, Refusal.UNAVAILABLE);
+    if (!cluster.isLeased() || remainingNanos < routes.getMinRemainingNanos(request, slot)) {
+      requests.refuse(request, routes.explainDelay(change.key, change.oldSlot, change.attempt));
       return false;
     }
     if (!routes.trySend(slot, retry.withRemainingTimeout(remainingNanos))) {
       if (routes.tryDivert(retry.key(), slot, /* isNewRequest= */ false) && isAlone) {
-        return tryResendRequest(request, routes.reroute(retry.key(), -1, slot), retry, isAlone);
+        int otherSlot = routes.reroute(retry.key(), -1, slot);
+        return tryResendRequest(request, otherSlot, retry, change, isAlone);
       }
       requests.refuse(request, routes.explainRefusal(slot));
       return false;
@@ -490,7 +495,7 @@ final class RouteChanges extends DataComponent {
       outputs.noteOneWayLoss(ShardTable.getShard(message.key()));
       deadLetters.drop(message.key(), message.payload(), refusal);
     } else {
-      requests.handleRejection(message.id(), refusal);
+      requests.handleRejection(message.id(), PendingRequests.NOT_IN_FLIGHT, refusal);
     }
   }
 

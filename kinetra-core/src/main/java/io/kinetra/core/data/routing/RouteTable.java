@@ -27,6 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable extends DataComponent {
   private static final int LAST_SENT_ID_COUNT = 2_048;
 
+  /** A request with less than this part of its timeout left is refused, lest it end unknown. */
+  private static final int MIN_REMAINING_TIMEOUT_DIVISOR = 3;
+
+  /** The same for a member that sheds load, whose answers wait in its queues. */
+  private static final int SLOW_REMAINING_TIMEOUT_DIVISOR = 2;
+
+  /** The backoffs of fewer attempts add up to under 130 ms, so they explain no timeout. */
+  private static final int MIN_BACKOFF_ATTEMPT_COUNT = 10;
+
   private final RouteCache cache;
   private final DefaultRoutes defaults;
   private final FailoverBudget failoverBudget;
@@ -290,24 +299,70 @@ final class RouteTable extends DataComponent {
             && sender.trySendWithPriority(slot, envelope));
   }
 
-  /** Returns why {@code slot} did not admit a request; a short stall may be mere slowness. */
+  /**
+   * Returns why {@code slot} did not admit a request. A stall may be mere slowness if it is short,
+   * or if the member has just reported overload.
+   */
   Refusal explainRefusal(int slot) {
-    return cluster.isMarkedDead(slot) || links.hasLastingStall(slot)
+    return cluster.isMarkedDead(slot) || (links.hasLastingStall(slot) && !cluster.isShedding(slot))
         ? Refusal.UNAVAILABLE
         : Refusal.OVERLOADED;
   }
 
   /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
   boolean tryDivert(ActorKey key, int slot, boolean isNewRequest) {
-    // A probe that needed a flush would only lengthen the queue of that member.
-    boolean canProbe = isNewRequest && isRouteUnused;
-    if (canProbe && hasAnchorFunction(key)) {
+    boolean isUnused = isNewRequest && isRouteUnused;
+    if (isUnused && hasAnchorFunction(key)) {
       cache.remove(key);
-    } else if (canProbe) {
+    } else if (isUnused) {
       shardTargets[ShardTable.getShard(key)] = 0;
     }
-    defaults.noteRefusal(slot, canProbe);
+    defaults.noteRefusal(
+        slot,
+        isNewRequest && defaults.isProbeDue(slot) && (isUnused || tryDropIdleRoute(key, slot)));
     return !isRoutedTo(key, slot);
+  }
+
+  /**
+   * Drops the route of {@code key} to {@code slot}, which the actor may have left, unless a message
+   * for its shard is outstanding there. A flush would only lengthen the queue of that member.
+   */
+  private boolean tryDropIdleRoute(ActorKey key, int slot) {
+    if (slot == cluster.getSelfSlot()
+        || requests.mayBeInFlight(slot, key)
+        || outputs.hasOneWayMessage(slot, key)) {
+      return false;
+    }
+    int shard = ShardTable.getShard(key);
+    cache.remove(key);
+    if (shardTargets[shard] == slot + 1) {
+      shardTargets[shard] = 0;
+    }
+    return true;
+  }
+
+  /** Returns how much of its timeout {@code request} needs for an attempt at {@code slot}. */
+  long getMinRemainingNanos(Call<?> request, int slot) {
+    return request.timeoutNanos
+        / (cluster.isShedding(slot)
+            ? SLOW_REMAINING_TIMEOUT_DIVISOR
+            : MIN_REMAINING_TIMEOUT_DIVISOR);
+  }
+
+  /**
+   * Returns the reason for a request that has used up its timeout in {@code attemptCount} attempts,
+   * and last waited for {@code slot}. Any member returns it while a slow primary has yet to grant
+   * {@code key}; otherwise many attempts mean that the name has no host.
+   */
+  Refusal explainDelay(ActorKey key, int slot, int attemptCount) {
+    if (!cluster.isLeased() || !cluster.getView().isOccupied(slot) || isLeaving(slot)) {
+      return Refusal.UNAVAILABLE;
+    }
+    if (attemptCount < MIN_BACKOFF_ATTEMPT_COUNT || defaults.isBehind(slot)) {
+      return explainRefusal(slot);
+    }
+    int primary = cluster.getPrimary(key);
+    return defaults.isBehind(primary) ? explainRefusal(primary) : Refusal.UNAVAILABLE;
   }
 
   int prefetchRoute(long keyHash) {

@@ -46,6 +46,7 @@ public final class Router extends DataComponent {
     responder = new Responder(context, requests, outputs, deadLetters);
     routeChanges = new RouteChanges(context, routes, requests, outputs, deadLetters);
     requests.setMoveListener(routeChanges::handleMove);
+    requests.expiryExplainer = routeChanges::explainExpiry;
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     nodeRequests = new NodeRequestSender(context, this, routes, requests);
   }
@@ -184,9 +185,9 @@ public final class Router extends DataComponent {
   public void handleMessage(int slot, DataMessage message) {
     if (message instanceof RoutingMessages.Refused refused) {
       requests.handleRejection(
-          refused.id(), new Outcome.Refused<>(refused.reason(), refused.detail()));
+          refused.id(), slot, new Outcome.Refused<>(refused.reason(), refused.detail()));
     } else if (message instanceof RoutingMessages.Failed failed) {
-      requests.handleRejection(failed.id(), new Outcome.Unknown<>(failed.cause(), true));
+      requests.handleRejection(failed.id(), slot, new Outcome.Unknown<>(failed.cause(), true));
     } else if (message instanceof RoutingMessages.Bounce bounce) {
       routeChanges.handleBounce(slot, bounce);
     } else if (message instanceof RoutingMessages.Flush flush) {

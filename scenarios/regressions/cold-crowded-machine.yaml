@@ -1,4 +1,4 @@
-# S9: one machine of 15 nodes on one core is a few times slower, and calls between other nodes fail once actors have moved away from it.
+# S9: one machine of 15 nodes on one core is slow, and calls to the actors that had moved away from it were refused on their old routes.
 seed: 67000000000
 duration: 12s
 cluster: {nodes: 30, machines: 2, cores: 1}
