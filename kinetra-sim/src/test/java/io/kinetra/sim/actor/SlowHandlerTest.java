@@ -110,6 +110,20 @@ class SlowHandlerTest {
   }
 
   @Test
+  void defersAnActorForAtMostTheHandlerTimeoutAfterALongerTurn() {
+    ActorRef<Long, Long> ref = createActors("starved-", 1).get(0);
+    cluster.execute(0, system -> system.tell(ref, 40_000L));
+    cluster.runFor(Duration.ofSeconds(55));
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+
+    cluster.create(0, ref, Placement.LOCAL);
+    cluster.execute(0, system -> system.ask(ref, 0L, outcomes::add));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(outcomes).singleElement().isInstanceOf(Outcome.Ok.class);
+  }
+
+  @Test
   void evictsAStarvedHostWhoseHandlersAreSlowToo() {
     startRequests(10, 1, 20);
     cluster.setCpuFactor(0, 3_000);

@@ -90,7 +90,9 @@ final class BlockingTurns extends DataComponent {
       debtEndNanos = startNanos;
       debtors.clear();
     }
-    debtEndNanos = Math.min(debtEndNanos, startNanos + maxDebtNanos) + 2 * blockedNanos;
+    // The time beyond handlerTimeoutNanos has counted against the node, and is no debt.
+    long debtNanos = Math.min(blockedNanos, handlerTimeoutNanos);
+    debtEndNanos = Math.min(debtEndNanos, startNanos + maxDebtNanos) + blockedNanos + debtNanos;
     addName(debtors, actor.getKey());
   }
 
