@@ -1,0 +1,13 @@
+# S11: name=session-3 has lost its state, although at most one process, machine or zone at a time has failed since its start
+version: 1
+name: crash-after-second-stop
+seed: 1
+duration: 25s
+cluster: {nodes: 2, machines: 2}
+workload: {actors: 6, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
+expect: [outage, overload]
+faults:
+  - {at: 1s, for: 18s, type: store_stall}
+  - {at: 3s, type: leave, nodes: all, restart_after: 1s, force: true, timeout: 2s}
+  - {at: 10s, type: leave, nodes: all, restart_after: 1s, force: true, timeout: 2s}
+  - {at: 17s, type: crash, nodes: [1]}
