@@ -15,7 +15,8 @@ Each useless detour even cached one, to the slow primary.
 | Not kept: each dropped route counts as abandoned | 626,645 | 3,927 | Holds; seed 2 fails |
 | Kept | 710,841 | 0 | Holds |
 
-**Wrong guess.** Abandoning a route looked free, but each one sends a `SYNC` past the gate to the machine that is overloaded.
+**Wrong guesses.** Abandoning a route looked free, but each one sends a `SYNC` past the gate to the machine that is overloaded.
+Probing with requests of 1 MiB congested the links, and failed three cases of `SlowMachineTest`. A request above 16 KiB now drops no route.
 
 **Cost.** A probe that finds nothing costs a healthy member one bounce, and its refusal comes a round trip later.
 

@@ -461,7 +461,7 @@ final class RouteChanges extends DataComponent {
       return false;
     }
     if (!routes.trySend(slot, retry.withRemainingTimeout(remainingNanos))) {
-      if (routes.tryDivert(retry.key(), slot, /* isNewRequest= */ false) && isAlone) {
+      if (routes.tryDivert(retry, slot, /* isNewRequest= */ false) && isAlone) {
         int otherSlot = routes.reroute(retry.key(), -1, slot);
         return tryResendRequest(request, otherSlot, retry, change, isAlone);
       }

@@ -36,6 +36,9 @@ final class RouteTable extends DataComponent {
   /** The backoffs of fewer attempts add up to under 130 ms, so they explain no timeout. */
   private static final int MIN_BACKOFF_ATTEMPT_COUNT = 10;
 
+  /** A detour carries its payload there and back, which a congested link cannot afford. */
+  private static final int MAX_PROBE_LENGTH = 16 << 10;
+
   private final RouteCache cache;
   private final DefaultRoutes defaults;
   private final FailoverBudget failoverBudget;
@@ -309,8 +312,11 @@ final class RouteTable extends DataComponent {
         : Refusal.OVERLOADED;
   }
 
-  /** Notes that {@code slot} did not admit a message; returns whether that has another route. */
-  boolean tryDivert(ActorKey key, int slot, boolean isNewRequest) {
+  /**
+   * Notes that {@code slot} did not admit {@code message}; returns whether it has another route.
+   */
+  boolean tryDivert(Envelope message, int slot, boolean isNewRequest) {
+    ActorKey key = message.key();
     boolean isUnused = isNewRequest && isRouteUnused;
     if (isUnused && hasAnchorFunction(key)) {
       cache.remove(key);
@@ -319,16 +325,19 @@ final class RouteTable extends DataComponent {
     }
     defaults.noteRefusal(
         slot,
-        isNewRequest && defaults.isProbeDue(slot) && (isUnused || tryDropIdleRoute(key, slot)));
+        isNewRequest && defaults.isProbeDue(slot) && (isUnused || tryDropIdleRoute(message, slot)));
     return !isRoutedTo(key, slot);
   }
 
   /**
-   * Drops the route of {@code key} to {@code slot}, which the actor may have left, unless a message
-   * for its shard is outstanding there. A flush would only lengthen the queue of that member.
+   * Drops the route of {@code request} to {@code slot}, which the actor may have left, unless a
+   * message for its shard is outstanding there. A flush would only lengthen the queue of that
+   * member.
    */
-  private boolean tryDropIdleRoute(ActorKey key, int slot) {
+  private boolean tryDropIdleRoute(Envelope request, int slot) {
+    ActorKey key = request.key();
     if (slot == cluster.getSelfSlot()
+        || request.payload().length > MAX_PROBE_LENGTH
         || requests.mayBeInFlight(slot, key)
         || outputs.hasOneWayMessage(slot, key)) {
       return false;

@@ -387,7 +387,8 @@ public final class Router extends DataComponent {
       refusal = isAdmitted ? localReceiver.apply(envelope) : Refusal.OVERLOADED;
     } else {
       refusal = transmit(slot, envelope);
-      if (refusal != null && routes.tryDivert(key, slot, /* isNewRequest= */ request != null)) {
+      if (refusal != null
+          && routes.tryDivert(envelope, slot, /* isNewRequest= */ request != null)) {
 
         return submit(type, target, payload, stamp, source, callerFlags, request);
       }
