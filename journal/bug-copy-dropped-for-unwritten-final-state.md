@@ -13,7 +13,7 @@ So during the recovery's fence, and while a final state awaited its write, only 
 
 **Tests.** `FinalStateTest.continuesFromTheCopiesIfAHostCrashesBeforeItWritesItsFinalStates` fails without the fix in 3 of 3 seeds. The schedule is `scenarios/regressions/crash-before-final-states-are-written.yaml`.
 
-**Cost.** After a stop during an outage, a holder whose query misses the host's short activation loads the row once. No format changes.
+**Cost.** After a stop during an outage, a holder whose query misses the host's short activation loads the row once. With 8,000 simulated actors on three nodes, the last copy ends 6.0 s after the restart, instead of 5.5 s. No format changes.
 
 **Wrong guess.** The search's seed has another cause than its shrunk schedule. Its store stalls from the stop until after the crash, so no holder queries the host.
 It fails on a build without [the proof that outlasts an eviction](bug-survivors-counted-as-failed.md), and passes on one with it, even without this fix.
