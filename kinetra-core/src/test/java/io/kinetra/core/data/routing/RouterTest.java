@@ -14,6 +14,7 @@ import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.LoopFixture;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import io.kinetra.core.wire.RoutingMessages.Bounce;
 import io.kinetra.core.wire.RoutingMessages.Flush;
@@ -146,7 +147,9 @@ class RouterTest {
     int backup = findBackup();
     int formerHost = backup == HOST ? 3 : HOST;
     router.getRoutes().reroute(KIND.getRef(fixture.findName(PRIMARY, 1)).key(), HOST, PRIMARY);
-    router.getRoutes().tryDivert(target.key(), PRIMARY, /* isNewRequest= */ false);
+    Envelope refused =
+        new Envelope(DataMessageType.TELL, 1, 0, 1, 0, 0, 0, target.key(), new byte[0]);
+    router.getRoutes().tryDivert(refused, PRIMARY, /* isNewRequest= */ false);
     tell(1);
 
     bounce(backup, take(backup, Envelope.class).get(0), formerHost);
