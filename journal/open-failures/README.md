@@ -10,7 +10,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | Others that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
-| `finished-successor-after-stall` | S6 | An actor without a backup moves in a store outage of 30 s. Its successor finishes after 1 s without running `onStart`. This may be a false report for a match that had ended |
 | 8300000604 | S6 | A commanded drain fails during an upgrade's forced stops, beside two read-only disks. Neither shrunk nor traced |
 | `high-max-pause/` | P2, S2, S7 | A `cluster.max_pause` of 4,666 ms is refused, although [no proof excludes it](../max-pause.md#above-2-s). `HighMaxPauseTest` runs them |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
@@ -29,7 +28,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
 | `drain-of-separated-cores`, `drain-of-cores-after-stall` | S6 | A commanded drain fails with "another core cannot drain": in the first, one core is cut off from its process; in the second, the store has just stalled. Shrunk, not traced |
 | `stopped-cores-stay-live` | P5 | Under `available`, a process stops behind 3 s of delay, and another still lists one of its cores as live 30 s later. Shrunk, not traced |
-| `move-into-full-stop` | S6 | A replicated actor moves while the store stalls and all other members drain. Its successor waits for the store, and is shut down before it has restored. After the restart it has its last tick, so nothing is lost. It failed 2 of 101 seeds on 0.4.0, and none of 201 after the fixes of K4, K6 and K13. The cause of that is not known, so it stays listed |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 | `crash-after-second-stop` | S11 | A copy's proof [ends with its process](../bug-copy-dropped-for-unwritten-final-state.md). After two stops in one store outage, only the host can prove the state, and it crashes before its write. 8 of 8 seeds fail |
 

@@ -99,8 +99,9 @@ public final class EventFields {
   }
 
   private EventFields putReplica(ReplicaStep step) {
+    boolean hasName = step.kind() != ReplicaStep.Kind.RESTORED;
     return put("event", step.kind())
-        .put("name", WorkloadNames.format(step.nameId()))
+        .put("name", hasName ? WorkloadNames.format(step.nameId()) : null)
         .put("fencing_token", step.fencingToken() == 0 ? null : step.fencingToken())
         .put("writer_token", step.version().writerToken())
         .put("tick_count", step.version().tickCount())

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What the event's node has learned about the state of a replicated workload actor.
  *
- * @param fencingToken that of the activation that starts; otherwise 0
+ * @param fencingToken that of the activation that starts or stops; otherwise 0
  * @param version the state that a start began with, or the least that an output implies
  */
 public record ReplicaStep(Kind kind, long nameId, long fencingToken, Version version) {
@@ -24,7 +24,13 @@ public record ReplicaStep(Kind kind, long nameId, long fencingToken, Version ver
     /** A caller or another actor has received an output. */
     RECEIVED,
     /** The holders have refused a state, so that the name needs the store. */
-    UNCOPIED
+    UNCOPIED,
+    /** An activation has called {@code stop()}, so that a successor runs no {@code onStart}. */
+    STOPPING,
+    /** A restore has produced a state. Its name is unknown there, so {@code nameId} is 0. */
+    RESTORED,
+    /** An {@code onStateLoss} has accepted the state; {@link #ACCEPTED} follows with a start. */
+    DOUBTED
   }
 
   /**

@@ -3,14 +3,19 @@ package io.kinetra.workload;
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
+import io.kinetra.core.codec.Schema;
+import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.MatchSpec;
 import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
+import io.kinetra.trace.NodeTrace;
 import io.kinetra.trace.ReplicaStep;
 import io.kinetra.trace.ReplicaStep.Version;
 import io.kinetra.trace.StateChange;
@@ -41,6 +46,30 @@ final class ReplicatedSession
   @SuppressWarnings("ArrayRecordComponent")
   record State(Version version, long requestCount, int contentHash, byte[] content) {}
 
+  /** Reports each restored state, because no callback sees that of an actor that has stopped. */
+  private record TracingCodec(Codec<State> delegate, Sessions sessions)
+      implements Codec<State>, Schema.Provider {
+    @Override
+    public void encode(State value, WireWriter writer) {
+      delegate.encode(value, writer);
+    }
+
+    @Override
+    public State decode(WireReader reader) {
+      return recordRestore(sessions, delegate.decode(reader));
+    }
+
+    @Override
+    public Schema getSchema() {
+      return ((Schema.Provider) delegate).getSchema();
+    }
+
+    @Override
+    public byte[] getEncodedSchema() {
+      return ((Schema.Provider) delegate).getEncodedSchema();
+    }
+  }
+
   private final Sessions sessions;
   private final MatchSpec spec;
   private final SessionActor actor;
@@ -58,8 +87,8 @@ final class ReplicatedSession
     State initial = new State(Version.INITIAL, 0, Arrays.hashCode(content), content);
     return DurableKind.<State, WorkloadMessage, SessionReply>of(
             WorkloadNames.KIND_NAME,
-            Codecs.forType(State.class),
-            () -> initial,
+            new TracingCodec(Codecs.forType(State.class), sessions),
+            () -> recordRestore(sessions, initial),
             WorkloadMessage.CODEC,
             SessionReply.CODEC,
             () -> new ReplicatedSession(sessions, spec))
@@ -75,6 +104,24 @@ final class ReplicatedSession
     Version version = durable.getState().version();
     if (tick >= version.tickCount() || version.writerToken() != context.getFencingToken()) {
       replicateChange(durable, spec, Math.max(version.tickCount(), tick + 1), 0);
+    }
+  }
+
+  /** Reports and returns {@code state}. */
+  private static State recordRestore(Sessions sessions, State state) {
+    ReplicaStep step = new ReplicaStep(ReplicaStep.Kind.RESTORED, 0, 0, state.version());
+    sessions.getInstruments().trace().recordReplicaStep(step);
+    return state;
+  }
+
+  /** Reports the last state, if {@code context} belongs to this kind. */
+  static void recordStop(ActorContext<?, ?> context, NodeTrace trace, long nameId) {
+    if (context instanceof DurableContext<?, ?, ?> durable
+        && durable.getState() instanceof State state) {
+      trace.recordReplicaStep(
+          context.getNanoTime(),
+          new ReplicaStep(
+              ReplicaStep.Kind.STOPPING, nameId, context.getFencingToken(), state.version()));
     }
   }
 
@@ -110,13 +157,12 @@ final class ReplicatedSession
   public Optional<State> onStateLoss(ActorRef<WorkloadMessage, SessionReply> self, State newest) {
     long id = WorkloadNames.parse(self.getName());
     hasAcceptedLoss = id % 2 == 0;
-    if (!hasAcceptedLoss) {
-      // The callback has no clock, so the event gets the time of the node's previous one.
-      sessions
-          .getInstruments()
-          .trace()
-          .recordReplicaStep(new ReplicaStep(ReplicaStep.Kind.REFUSED, id, 0, newest.version()));
-    }
+    ReplicaStep.Kind kind = hasAcceptedLoss ? ReplicaStep.Kind.DOUBTED : ReplicaStep.Kind.REFUSED;
+    // The callback has no clock, so the event gets the time of the node's previous one.
+    sessions
+        .getInstruments()
+        .trace()
+        .recordReplicaStep(new ReplicaStep(kind, id, 0, newest.version()));
     return hasAcceptedLoss ? Optional.of(newest) : Optional.empty();
   }
 

@@ -236,7 +236,11 @@ final class Sessions {
     Runnable scheduleStop =
         () ->
             context.schedule(
-                Math.max(0, originNanos + releaseNanos - context.getNanoTime()), context::stop);
+                Math.max(0, originNanos + releaseNanos - context.getNanoTime()),
+                () -> {
+                  ReplicatedSession.recordStop(context, getInstruments().trace(), nameId);
+                  context.stop();
+                });
     runWhenStarted(() -> context.runAsStart(scheduleStop));
   }
 

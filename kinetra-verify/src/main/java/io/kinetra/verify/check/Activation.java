@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Records;
+import io.kinetra.trace.ReplicaStep.Version;
 import io.kinetra.verify.model.Limits;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,9 @@ final class Activation {
 
   /** The messages that its predecessors had counted in the state that they handed over. */
   long inheritedCount = NOT_INHERITED;
+
+  /** The state with which a replicated actor has called {@code stop()}. */
+  @Nullable Version finalVersion;
 
   // The name stage's fields.
   ActorEvent state = ActorEvent.STARTED;

@@ -138,6 +138,8 @@ final class MoveChecker {
               null,
               origin.stateNanos,
               "was shut down, although another node could have taken it"));
+    } else if (successor != null && hasFinishedWithState(origin, successor)) {
+      moveCount += isOnlyPlanned(origin.stateNanos) && hasTarget(origin.stateNanos) ? 1 : 0;
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
       losses.add(
           new Loss(
@@ -153,6 +155,22 @@ final class MoveChecker {
     } else if (isOnlyPlanned(origin.stateNanos) && hasTarget(origin.stateNanos)) {
       moveCount++;
     }
+  }
+
+  /**
+   * Returns whether the move has overtaken the actor's own stop, and {@code successor} has finished
+   * it with exactly its last state. Such a successor runs no {@code onStart}, and may move too.
+   */
+  private boolean hasFinishedWithState(Activation origin, Activation successor) {
+    Activation writer = origin;
+    while (writer != null && hasMovedWithoutState(writer)) {
+      writer = writer.previous;
+    }
+    return writer != null
+        && writer.finalVersion != null
+        && hasNoState(successor)
+        && successor.stopReason == StopReason.FINISHED
+        && successor.process.getDormantRestores().hasRestored(successor, writer.finalVersion);
   }
 
   /**

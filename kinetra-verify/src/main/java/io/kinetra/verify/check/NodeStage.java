@@ -125,7 +125,7 @@ final class NodeStage {
         outbox.add(new ClusterEvent.Gap(nowNanos, node));
         statistics.countGap(node);
       }
-      case REPLICA -> onReplica(nowNanos, node);
+      case REPLICA -> onReplica(nowNanos, node, state);
       case STATE -> onState(nowNanos, node, state);
       case LOAD -> onLoad(nowNanos, node);
       case ONE_WAY -> onOneWay(nowNanos, node);
@@ -244,9 +244,25 @@ final class NodeStage {
     }
   }
 
-  private void onReplica(long nowNanos, int node) {
+  private void onReplica(long nowNanos, int node, NodeState state) {
     ReplicaStep step = ReplicaStep.read(event);
-    outbox.add(step.nameId(), new NameEvent.Replica(nowNanos, node, step));
+    DormantRestores restores = state.process.getDormantRestores();
+    NameEvent.Replica nameEvent = new NameEvent.Replica(nowNanos, node, step);
+    switch (step.kind()) {
+      case STOPPING -> {
+        Activation activation = state.host.findActivation(step.fencingToken());
+        if (activation != null) {
+          activation.finalVersion = step.version();
+        }
+      }
+      case RESTORED -> restores.addRestore(nowNanos, step.version());
+      case DOUBTED -> restores.removeLatestRestore(step.version());
+      case STARTED, REFUSED -> {
+        restores.removeLatestRestore(step.version());
+        outbox.add(step.nameId(), nameEvent);
+      }
+      case ACCEPTED, RECEIVED, UNCOPIED -> outbox.add(step.nameId(), nameEvent);
+    }
   }
 
   private void onLoad(long nowNanos, int node) {

@@ -11,6 +11,7 @@ final class ProcessLife {
   private final LongArrayList lapses = new LongArrayList();
 
   private final LoopGenerations generations = new LoopGenerations();
+  private final DormantRestores dormantRestores = new DormantRestores();
   private long leaseExpiryNanos = Limits.LONG_AGO;
   private long endNanos = Limits.NEVER;
   private long gapNanos = Limits.NEVER;
@@ -27,6 +28,10 @@ final class ProcessLife {
 
   LoopGenerations getGenerations() {
     return generations;
+  }
+
+  DormantRestores getDormantRestores() {
+    return dormantRestores;
   }
 
   void extendLease(long nowNanos, long expiryNanos) {

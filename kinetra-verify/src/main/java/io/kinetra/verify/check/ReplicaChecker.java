@@ -76,7 +76,7 @@ final class ReplicaChecker {
     switch (step.kind()) {
       case RECEIVED -> addReceipt(history, event);
       case REFUSED -> addOffer(history, event);
-      case UNCOPIED -> {}
+      case UNCOPIED, STOPPING, RESTORED, DOUBTED -> {}
       case STARTED -> addStart(history, event);
       case ACCEPTED -> {
         addOffer(history, event);

@@ -11,6 +11,9 @@ import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.ProcessEvent;
+import io.kinetra.trace.ReplicaStep;
+import io.kinetra.trace.ReplicaStep.Kind;
+import io.kinetra.trace.ReplicaStep.Version;
 import io.kinetra.trace.RunPhase;
 import io.kinetra.trace.StateChange;
 import io.kinetra.verify.report.Report;
@@ -25,6 +28,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MoveCheckerTest {
+  private static final Version LAST_VERSION = new Version(1, 7, 1);
+
   private final ScriptedHistory history =
       new ScriptedHistory()
           .useWorkload()
@@ -138,6 +143,70 @@ class MoveCheckerTest {
   void rejectsAnUnknownOutcomeDuringAMove() {
     move(1).lose(0.5, 30, 0.001).endRequest(5, 7, 1, new Outcome.Unknown<>("timeout"), 0);
     history.assertRejected(20, "S6", "ended as unknown during a planned move");
+  }
+
+  @Test
+  void acceptsASuccessorThatFinishesWithTheLastState() {
+    moveStoppingActor();
+    addStep(5.2, 1, Kind.RESTORED, 0, LAST_VERSION);
+    history.stopActor(6.2, 1, 2, StopReason.FINISHED);
+
+    assertThat(history.assertAccepted(20).coverage().moveCount()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void requiresTheLastStateAtTheEndOfTwoMoves(int restoringNode, boolean isAccepted) {
+    moveStoppingActor();
+    history.stopActor(5.3, 1, 2, StopReason.MIGRATED).actor(5.4, 2, 3, ActorEvent.STARTED);
+    addStep(restoringNode == 1 ? 5.2 : 5.5, restoringNode, Kind.RESTORED, 0, LAST_VERSION);
+    history.stopActor(6.5, 2, 3, StopReason.FINISHED);
+
+    assertThat(history.check(20).violations().isEmpty()).isEqualTo(isAccepted);
+  }
+
+  @Test
+  void rejectsASuccessorThatFinishesWithoutAState() {
+    moveStoppingActor();
+    assertFinishRejected();
+  }
+
+  @Test
+  void rejectsASuccessorThatFinishesWithAnOlderState() {
+    moveStoppingActor();
+    addStep(5.2, 1, Kind.RESTORED, 0, new Version(1, 6, 1));
+    assertFinishRejected();
+  }
+
+  @Test
+  void rejectsASuccessorThatFinishesAnActorThatHasNotStopped() {
+    startReplicatedSuccessor(5.1);
+    addStep(5.2, 1, Kind.RESTORED, 0, LAST_VERSION);
+    assertFinishRejected();
+  }
+
+  @Test
+  void rejectsASuccessorThatFinishesAfterAReportedLoss() {
+    moveStoppingActor();
+    addStep(5.2, 1, Kind.RESTORED, 0, LAST_VERSION);
+    addStep(5.21, 1, Kind.DOUBTED, 0, LAST_VERSION);
+    assertFinishRejected();
+  }
+
+  private void assertFinishRejected() {
+    history.stopActor(6.2, 1, 2, StopReason.FINISHED);
+    history.assertRejected(20, "S6", "no activation began with it");
+  }
+
+  private void moveStoppingActor() {
+    addStep(4, 4, Kind.STOPPING, 1, LAST_VERSION);
+    startReplicatedSuccessor(5.1);
+  }
+
+  private void addStep(double seconds, int node, Kind kind, long fencingToken, Version version) {
+    ReplicaStep step = new ReplicaStep(kind, ScriptedHistory.NAME_ID, fencingToken, version);
+    history.atNode(
+        seconds, node, trace -> trace.recordReplicaStep(ScriptedHistory.toNanos(seconds), step));
   }
 
   private ScriptedHistory startReplicatedSuccessor(double startSeconds) {

@@ -1,4 +1,4 @@
-# S6: in a planned move, activation=1:1939521981114 of name=session-0 handed over its state, but no activation began with it
+# On 0.4.0, the successor of a move was shut down before it had restored.
 version: 1
 name: replicated
 seed: 41000002281

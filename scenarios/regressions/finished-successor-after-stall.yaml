@@ -1,4 +1,4 @@
-# S6: in a planned move, activation=0:278593083887 of name=session-45 handed over its state, but no activation began with it
+# The successor of a match that has called stop() finishes it after the stall, without onStart.
 version: 1
 name: finished-successor-after-stall
 seed: 8300000052
