@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Handlers that block the data loop for less than {@code actor.handler_timeout}. */
 class SlowHandlerTest {
@@ -29,10 +30,15 @@ class SlowHandlerTest {
   private final ActorKind<Long, Long> kind =
       ActorKind.of("worker", Codecs.LONG, Codecs.LONG, () -> this::handleMessage);
 
-  private final SimulatedCluster cluster =
-      SimulatedCluster.builder(1, 4).addApplication(builder -> builder.addKind(kind)).start();
-  private final ActorRef<Long, Long> bystander = createActors("bystander-", 1).get(0);
+  private SimulatedCluster cluster = startCluster(1);
+  private ActorRef<Long, Long> bystander = createActors("bystander-", 1).get(0);
   private long handledMillis;
+
+  private SimulatedCluster startCluster(long seed) {
+    return SimulatedCluster.builder(seed, 4)
+        .addApplication(builder -> builder.addKind(kind))
+        .start();
+  }
 
   private void handleMessage(ActorContext<Long, Long> context, Long millis, Reply<Long> reply) {
     handledMillis += millis;
@@ -129,6 +135,19 @@ class SlowHandlerTest {
     cluster.setCpuFactor(0, 3_000);
 
     assertEvictedWithinFifteenSeconds();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a starved host whose handlers are slow too can stay for over 15 s",
+      withExceptions = AssertionError.class)
+  void evictsAStarvedHostWithSlowHandlersUnderEachSeed() {
+    for (long seed = 2; seed <= 8; seed++) {
+      cluster.close();
+      cluster = startCluster(seed);
+      bystander = createActors("bystander-", 1).get(0);
+      evictsAStarvedHostWhoseHandlersAreSlowToo();
+    }
   }
 
   private void assertEvictedWithinFifteenSeconds() {
