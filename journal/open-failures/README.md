@@ -23,6 +23,8 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `recovery-by-stopping-nodes`, 40000016774 | P5 | The seal of an operator's recovery ends the membership of a stopping node, which exits. That seal then founds no view, and the coordinator, which is stopping too, exits with the command before it retries. 4 of 8 seeds of the first fail. The second first failed on 9223ba84, but only by timing: with seed 2 it fails on 4984b0b3 by the same steps |
 | `only-host-drain-v4` | P5 | Wire version 4 cannot withdraw a drain, so the only host stays draining and starts no actor. 8 of 8 seeds fail |
 | `emptied-read-only-disk` | P5 | A false report. The emptied disk could not store its new member id, so the cluster must wait for an operator. `DiskHistory` counts the disk as intact from its node's admission. 8 of 8 seeds fail |
+| `read-only-disk-from-the-start` | P5 | Shrunk from seed 9500004120. All three nodes restart, and no view follows. One disk has never been writable, so the cause is probably that of `emptied-read-only-disk`. 16 of 16 seeds fail |
+| `mute-cores-under-available` | S7 | Under `available`, three cores send nothing, and a name stays unanswered. Shrunk from seed 9500002143, not traced. 2 of 16 seeds fail |
 | `tell-without-host` | S10 | A false report. Both hosts have left, so the message is dropped and counted as a request would be refused. `OneWayChecker` lacks that cause. 2 of 8 seeds fail |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
