@@ -19,5 +19,6 @@ Each useless detour even cached one, to the slow primary.
 Probing with requests of 1 MiB congested the links, and failed three cases of `SlowMachineTest`. A request above 16 KiB now drops no route.
 
 **Cost.** A probe that finds nothing costs a healthy member one bounce, and its refusal comes a round trip later.
+Seeds 2 and 3 no longer fail S9 either, but end more of their 1.44 million requests as `unknown`: 5,824 and 3,049, against 3,523 and none. The p99 latency is near the timeout there; the increase was not traced.
 
 **Test.** `scenarios/regressions/cold-crowded-machine.yaml`.
