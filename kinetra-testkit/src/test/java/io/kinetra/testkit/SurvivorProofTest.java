@@ -4,13 +4,17 @@ import static io.kinetra.testkit.ReplicatedCluster.READ;
 import static io.kinetra.testkit.ReplicatedCluster.REPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
+import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +43,11 @@ class SurvivorProofTest {
   }
 
   private void startCounters() {
-    cluster = counters.start(SimulatedCluster.builder(1, NODE_COUNT));
+    startCounters(SimulatedCluster.builder(1, NODE_COUNT));
+  }
+
+  private void startCounters(ClusterBuilder builder) {
+    cluster = counters.start(builder);
     names = counters.startCounters(50);
     counters.runSeconds(1);
     names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
@@ -131,6 +139,75 @@ class SurvivorProofTest {
 
     cluster.crash(4, holder);
     counters.runSeconds(25);
+
+    assertLosses();
+  }
+
+  /** The host has demoted its holders. It and the lagging holder have many other rows to write. */
+  @Test
+  void keepsTheNewerCopyWhileTheHostsProvenStateAwaitsTheStore() {
+    startCounters();
+    int laggingHolder = listHolders(4)[1];
+    replicateToOneHolder(4);
+    exitNodes(listRunningNodes());
+    statesByNode.put(4, statesByNode.get(4).stream().map(this::toProven).toList());
+    prependStates(4, Remnant.Source.PROVEN);
+    prependStates(laggingHolder, Remnant.Source.DOUBTFUL);
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(3); // The nodes read the store's epoch during the recovery's fence.
+    counters.store.isReadOnly = true;
+    counters.runSeconds(10);
+
+    cluster.crash(4);
+    counters.runSeconds(10);
+    counters.store.isReadOnly = false;
+    counters.runSeconds(15);
+
+    assertStates(3);
+  }
+
+  /** Adds more states than {@code node} writes at a time. */
+  private void prependStates(int node, Remnant.Source source) {
+    FinalState first = statesByNode.get(node).get(0);
+    List<FinalState> states = new ArrayList<>();
+    for (int index = 0; index < 4_200; index++) {
+      ActorKey key = ActorKey.of(counters.kind.name(), "other-" + node + "-" + index);
+      Remnant remnant = new Remnant(key, first.remnant().record(), source);
+      states.add(new FinalState(first.clusterId(), first.store(), first.view(), remnant));
+    }
+    states.addAll(statesByNode.get(node));
+    statesByNode.put(node, states);
+  }
+
+  private FinalState toProven(FinalState state) {
+    Remnant remnant = state.remnant().withSource(Remnant.Source.PROVEN);
+    return names.contains(remnant.key().getName())
+        ? new FinalState(state.clusterId(), state.store(), state.view(), remnant)
+        : state;
+  }
+
+  @Test
+  void reportsALossIfTheCurrentHolderRestartsWithoutTheKind() {
+    DurableKind<Long, Integer, Long> other =
+        DurableKind.of(
+            "other",
+            Codecs.LONG,
+            () -> 0L,
+            Codecs.forType(Integer.class),
+            Codecs.LONG,
+            () -> (context, message, reply) -> reply.send(0L));
+    startCounters(
+        SimulatedCluster.builder(1, NODE_COUNT)
+            .addApplication(builder -> builder.addKind(other.withReplication().toKind())));
+    int holder = replicateToOneHolder(4);
+    exitNodes(listRunningNodes());
+
+    statesByNode.put(4, List.of());
+    restartNodes(IntStream.range(0, NODE_COUNT).filter(node -> node != holder).toArray());
+    counters.hasKind = false;
+    restartNodes(holder);
+    counters.hasKind = true;
+    counters.runSeconds(30);
 
     assertLosses();
   }

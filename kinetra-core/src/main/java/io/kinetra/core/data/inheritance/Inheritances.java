@@ -204,9 +204,19 @@ public final class Inheritances extends DataComponent {
   public void addFinalStates(List<FinalState> states) {
     finalStates = Stream.concat(finalStates.stream(), states.stream()).toList();
     FinalView finalView = findFinalView();
-    if (finalView != null) {
+    if (finalView != null && !hasStateOfRemovedKind(finalView)) {
       output.sendCommand(new ControlCommand.ReportFinalView(finalView.address(), finalView.view()));
     }
+  }
+
+  /** This process cannot offer such a state, so as a survivor it would prove an older copy. */
+  private boolean hasStateOfRemovedKind(FinalView finalView) {
+    int slot = finalView.view().findSlot(finalView.address());
+    return finalStates.stream()
+        .filter(FinalState::hasRecord)
+        .map(state -> state.remnant().key().getKindId())
+        .filter(kindId -> !replicas.isReplicated(kindId))
+        .anyMatch(kindId -> slot >= 0 && finalView.view().getProfile(slot).canHost(kindId));
   }
 
   /**

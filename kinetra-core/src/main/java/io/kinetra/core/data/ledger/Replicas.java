@@ -330,6 +330,10 @@ public final class Replicas extends DataComponent {
     return new RowClient(time, starter, claim, writeCount, writeBudget, listener);
   }
 
+  public boolean isReplicated(int kindId) {
+    return replicatedKindIds.contains(kindId);
+  }
+
   /** Returns whether actors of the kind start again without a message. */
   public boolean isRestarted(String kindName) {
     return restartedKindNames.contains(kindName);
