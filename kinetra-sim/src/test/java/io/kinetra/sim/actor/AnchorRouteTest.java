@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
 import io.kinetra.api.Cancellable;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.api.Refusal;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
@@ -118,6 +120,50 @@ class AnchorRouteTest {
       }
 
       assertThat(countBounces(cluster)).isZero();
+    }
+  }
+
+  @Test
+  void refusesRequestsToLocalActorsOnceTheNodesLinkToItselfIsFull() {
+    List<ActorRef<byte[], Long>> seats = new ArrayList<>();
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    ActorRef<Long, Long> match =
+        ActorKind.<Long, Long>of(
+                "table",
+                Codecs.LONG,
+                Codecs.LONG,
+                () ->
+                    (context, message, reply) -> {
+                      // Its reply enters the link, and later local messages must follow it.
+                      context.lookup(context.getSelf(), outcome -> {});
+                      seats.forEach(seat -> context.ask(seat, new byte[50_000], outcomes::add));
+                      reply.send(message);
+                    })
+            .getRef("match");
+    ActorKind<byte[], Long> seatKind =
+        ActorKind.<byte[], Long>of(
+                "seat", Codecs.BYTES, Codecs.LONG, () -> (context, bytes, reply) -> reply.send(1L))
+            .withAnchor(name -> match);
+    try (SimulatedCluster cluster =
+        createBuilder(1)
+            .addApplication(builder -> builder.addKind(seatKind).addKind(match.kind()))
+            .start()) {
+      getValue(cluster.create(CALLER, match, Placement.PRIMARY));
+      int otherNode = (findHost(cluster, match) + 1) % NODE_COUNT;
+      IntStream.range(0, 200).forEach(index -> seats.add(seatKind.getRef("seat" + index)));
+      seats.forEach(seat -> getValue(cluster.create(otherNode, seat, Placement.PRIMARY)));
+
+      getValue(cluster.ask(CREATOR, match, 0L));
+      cluster.runFor(Duration.ofSeconds(3));
+
+      assertThat(outcomes).hasSize(seats.size()).anyMatch(Outcome.Ok.class::isInstance);
+      assertThat(outcomes)
+          .filteredOn(outcome -> !(outcome instanceof Outcome.Ok))
+          .isNotEmpty()
+          .allMatch(
+              outcome ->
+                  outcome instanceof Outcome.Refused<Long> refused
+                      && refused.reason() == Refusal.OVERLOADED);
     }
   }
 

@@ -326,7 +326,9 @@ final class RouteTable extends DataComponent {
     defaults.noteRefusal(
         slot,
         isNewRequest && defaults.isProbeDue(slot) && (isUnused || tryDropIdleRoute(message, slot)));
-    return !isRoutedTo(key, slot);
+    // The next attempt would predict this node again, whatever the shard's default route is.
+    boolean isPredictedHere = slot == cluster.getSelfSlot() && hasAnchorFunction(key);
+    return !isPredictedHere && !isRoutedTo(key, slot);
   }
 
   /**
