@@ -9,6 +9,7 @@
 | A short `max_pause` | A real process might pause 250 ms longer, which exceeded the eviction timeout's margin of 160 ms | The allowance is an eighth of the setting, so it is unchanged at the default | `FalseDeathCheckerTest` |
 
 An eviction after 3 s without a progress report may be right or wrong, and the recording cannot tell. It counts as a gap, so the replay is inconclusive.
-Calling it a blocked port would have passed the eviction of a starved node (K47).
+Calling it a blocked port would have passed the eviction of a starved node (K47). A model-run review found the same flaw in the blocked port itself, for which the evicted node is the only witness (K56).
+So that period is a gap too, and the fault serves only the derived scenario. It lasts until the readmission, which made 18 s of a block of 8 s.
 
 **Cost.** None at run time. Another build's reports of its data paths may not decode, and then show no blocked port.

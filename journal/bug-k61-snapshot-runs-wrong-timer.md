@@ -13,6 +13,7 @@ once that callback has run, and each mutable field that neither the snapshot nor
 | The frame that schedules it | It changes with each edit, and a replay with a fixed jar is the main use |
 | Saving collections | A durable actor's snapshot contains its fields, so no snapshot of 0.4.0 with such a field would restore |
 
-**Test.** `SnapshotReplayTest`.
+**Test.** `SnapshotReplayTest`. An independent, model-run test then found that a `Random` and a `List.of` with mutable elements counted as immutable, which is fixed.
+A mutable object that only a timer's callback captures is still not seen, so it can give a false difference.
 
 **Cost.** A true difference after such a snapshot is inconclusive too. A replay from the actor's start decides.

@@ -116,8 +116,12 @@ class ContainmentProcessTest {
     waitUntil(
         () -> {
           Outcome<String> outcome = client.ask(kind.getRef("source"), "flood").join();
-          assertThat(outcome).isNotInstanceOf(Outcome.Unknown.class);
-          return outcome instanceof Outcome.Ok;
+          if (outcome instanceof Outcome.Refused<String> refused) {
+            assertThat(refused.reason()).isEqualTo(Refusal.OVERLOADED);
+            return false;
+          }
+          assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+          return true;
         });
     Thread.sleep(2_000);
 

@@ -14,6 +14,7 @@ import io.kinetra.scenario.Selection;
 import io.kinetra.sim.ScenarioRunner;
 import io.kinetra.sim.SimulationOptions;
 import io.kinetra.verify.report.Report;
+import io.kinetra.verify.report.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -101,6 +102,9 @@ class DerivedScenarioTest {
         .extracting(Fault::effect)
         .containsExactly(new FaultEffect.MaxPause(Selection.ALL, 500_000_000));
     assertThat(replay.getInferredScenario().caveats()).isEmpty();
+    assertThat(replay.run(directory.resolve("output"), List.of()).toText())
+        .contains("no other promise is checked")
+        .doesNotContain("S7");
   }
 
   @Test
@@ -137,7 +141,8 @@ class DerivedScenarioTest {
     ReplayReport report = replay.run(directory.resolve("output"), List.of());
 
     assertThat(report.check().violations()).isEmpty();
-    assertThat(report.toText()).contains("no other promise is checked").doesNotContain("S7");
+    assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(report.toText()).contains("failed probes of the data port of node 2");
     assertThat(ScenarioReader.readText(replay.formatScenario()).faults())
         .extracting(Fault::effect)
         .containsOnly(

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,11 +78,13 @@ class SnapshotReplayTest {
 
   private static final class ListField extends StatelessActor {
     private final List<Long> history = new ArrayList<>();
+    private final List<long[]> teams = List.of(new long[1]);
+    private final Random dice = new Random(1);
 
     @Override
     public void onMessage(ActorContext<Long, Long> context, Long message, Reply<Long> reply) {
       history.add(message);
-      reply.send((long) history.size());
+      reply.send(history.size() + teams.get(0)[0]++ + dice.nextInt(6));
     }
   }
 
@@ -167,7 +170,7 @@ class SnapshotReplayTest {
     ActorReport report = replay(ListField::new, LATE_PERIOD);
 
     assertThat(report.getVerdict()).as(report.toText()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(report.toText()).contains("fields [history]");
+    assertThat(report.toText()).contains("fields [dice, history, teams]");
   }
 
   private static final class DurableListField implements DurableActor<Long, Long, Long> {

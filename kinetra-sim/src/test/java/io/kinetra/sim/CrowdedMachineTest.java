@@ -16,7 +16,7 @@ class CrowdedMachineTest {
 
   /** The requests alone nearly fill the cores of {@code crowded-machines}. */
   @ParameterizedTest(name = "{0}")
-  @CsvSource({"crowded-machines, 0.6, 0.04", "starved-machines, 0.85, 0.6"})
+  @CsvSource({"crowded-machines, 0.6, 0.09", "starved-machines, 0.85, 0.6"})
   void answersRequestsAndHandlesTicks(String name, double minAnsweredShare, double minTickShare) {
     Report report =
         ScenarioRunner.run(

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the fields of an actor that may have changed since its start, and that no snapshot has. */
@@ -64,10 +65,14 @@ final class OmittedFields {
     }
     String typeName = value.getClass().getName();
     if (value instanceof Collection || value instanceof Map) {
-      return !typeName.startsWith("java.util.ImmutableCollections");
+      Collection<?> elements =
+          value instanceof Map<?, ?> map ? map.values() : (Collection<?>) value;
+      return !typeName.startsWith("java.util.ImmutableCollections")
+          || (depth < MAX_DEPTH && elements.stream().anyMatch(each -> isMutable(each, depth + 1)));
     }
     return value.getClass().isArray()
         || value instanceof BitSet
+        || value instanceof RandomGenerator
         || value instanceof Appendable
         || typeName.startsWith("java.util.concurrent.atomic.")
         || (depth < MAX_DEPTH

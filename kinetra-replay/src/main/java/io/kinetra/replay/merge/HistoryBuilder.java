@@ -275,7 +275,7 @@ final class HistoryBuilder {
     }
     gaps.forEach(
         gap -> warnOfInterval("gap in the recording", node, gap.startNanos(), gap.endNanos()));
-    addStalls(survey, gaps);
+    addDataLoopFailures(survey, gaps);
     boolean hasLeft =
         (isEndRecorded && (survey.hasLeft || (survey.hasDataStop && !survey.gaps.isEmpty())))
             || (hasEnded
@@ -312,7 +312,8 @@ final class HistoryBuilder {
         clocks.get(survey.process.index()).measureSkewNanos(survey) - originUnixNanos);
   }
 
-  private void addStalls(ProcessSurvey survey, List<Interval> gaps) {
+  /** Only the evicted node attests to these, and it would do so for a wrong eviction too. */
+  private void addDataLoopFailures(ProcessSurvey survey, List<Interval> gaps) {
     for (Interval stall : toRunTimes(survey, survey.dataLoop.stalls)) {
       warnOfInterval(
           "an eviction follows an unexplained stall of the data loop",
@@ -320,6 +321,14 @@ final class HistoryBuilder {
           stall.startNanos(),
           stall.endNanos());
       gaps.add(stall);
+    }
+    for (Interval period : toRunTimes(survey, survey.dataLoop.blockedPeriods)) {
+      warnOfInterval(
+          "an eviction follows failed probes of the data port",
+          survey.node,
+          period.startNanos(),
+          period.endNanos());
+      gaps.add(period);
     }
   }
 
