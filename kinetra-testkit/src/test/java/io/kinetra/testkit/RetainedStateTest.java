@@ -266,6 +266,74 @@ class RetainedStateTest {
     assertStates(2);
   }
 
+  private void startOutageBeforeUpgrade(SimulationRun run) {
+    cluster = counters.start(run.buildCluster(3).setConfig("wire.max_version", "6"));
+    run.allowOutage(cluster);
+    names = counters.startCounters(30);
+    counters.runSeconds(1);
+    replicateAll();
+    counters.store.isDown = true;
+  }
+
+  private List<FinalState> listStatesForRelease040() {
+    return statesByNode.values().stream()
+        .flatMap(List::stream)
+        .filter(state -> state.hasState() && !state.isSupplementary())
+        .toList();
+  }
+
+  /** Release 0.4.0 starts whichever state of a name claims it first. */
+  private void assertRelease040ReadsOnlyProvenStates() {
+    assertThat(listStatesForRelease040()).allMatch(FinalState::isProven);
+    assertThat(listStatesForRelease040().stream().map(state -> state.remnant().key()).distinct())
+        .hasSameSizeAs(names);
+  }
+
+  @SimulationTest(seedCount = 2)
+  void hidesTheHoldersCopiesFromRelease040AfterEachStopInAnOutage(SimulationRun run) {
+    startOutageBeforeUpgrade(run);
+
+    stopNodes(5, 0, 1, 2);
+    assertRelease040ReadsOnlyProvenStates();
+
+    restartNodes(0, 1, 2);
+    counters.runSeconds(20);
+    stopNodes(5, 0, 1, 2);
+    assertRelease040ReadsOnlyProvenStates();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void hidesTheHoldersCopiesFromRelease040AfterTheyHaveClaimedTheirNames(SimulationRun run) {
+    startOutageBeforeUpgrade(run);
+
+    stopNodes(5, 0, 1, 2);
+
+    // Node 2 runs without its file, which it has again for the rollback. Without their
+    // views, the other nodes cannot prove their copies.
+    List<FinalState> absentStates = statesByNode.remove(2);
+    statesByNode.replaceAll(
+        (node, states) -> states.stream().map(state -> state.withView(null)).toList());
+    counters.store.isDown = false;
+    counters.store.isSaveFailing = true;
+    restartNodes(0, 1, 2);
+    counters.runSeconds(25);
+    stopNodes(5, 0, 1, 2);
+    statesByNode.put(2, absentStates);
+
+    assertRelease040ReadsOnlyProvenStates();
+  }
+
+  @SimulationTest(seedCount = 2)
+  void givesRelease040TheCopiesOfAHolderWithoutALease(SimulationRun run) {
+    startOutageBeforeUpgrade(run);
+
+    cluster.crash(0, 1);
+    counters.runSeconds(10);
+    exitNodes(2);
+
+    assertThat(listStatesForRelease040()).hasSameSizeAs(names);
+  }
+
   private void stopOnlyHostWithUnsavedChanges(SimulationRun run, int nameCount) {
     startCounters(run, 1, nameCount);
     counters.store.isDown = true;

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,13 @@ import org.slf4j.LoggerFactory;
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int FORMAT = 1;
+
+  /**
+   * Marks {@link FinalState#isSupplementary}, with the same layout. These entries come last,
+   * because release 0.4.0 reads up to the first one, and then keeps the file as an unread one.
+   */
+  private static final int SUPPLEMENTARY_FORMAT = 2;
+
   private static final List<Source> SOURCES = List.of(Source.values());
 
   interface DirectorySyncer {
@@ -82,7 +90,9 @@ final class FinalStateFile {
         readEntries(
             viewFile,
             entry ->
-                entry.readVarInt() == count && entry.readLong() == file.toFile().length()
+                readFormat(entry) == FORMAT
+                        && entry.readVarInt() == count
+                        && entry.readLong() == file.toFile().length()
                     ? decodeView(entry)
                     : List.of());
     try {
@@ -173,7 +183,11 @@ final class FinalStateFile {
    * proven states are on the disk before the others are written, because a supervisor may not wait.
    */
   void write(List<FinalState> entries) throws IOException {
-    List<FinalState> states = entries.stream().filter(FinalState::hasState).toList();
+    List<FinalState> states =
+        entries.stream()
+            .filter(FinalState::hasState)
+            .sorted(Comparator.comparing(FinalState::isSupplementary))
+            .toList();
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     discardView();
     Files.deleteIfExists(temporaryFile);
@@ -215,7 +229,7 @@ final class FinalStateFile {
           viewFile,
           List.of(view),
           (value, entry) -> {
-            value.write(entry.writeVarLong(stateCount).writeLong(length));
+            value.write(entry.writeByte(FORMAT).writeVarLong(stateCount).writeLong(length));
             states.stream()
                 .filter(state -> state.hasRecord() && !state.hasState())
                 .forEach(state -> encodeEntry(state, entry));
@@ -229,7 +243,7 @@ final class FinalStateFile {
       DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream, 1 << 16));
       WireWriter entry = new WireWriter();
       for (T value : values) {
-        encoder.accept(value, entry.clear().writeByte(FORMAT));
+        encoder.accept(value, entry.clear());
         output.writeInt(entry.getLength());
         output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
         output.write(entry.getBuffer(), 0, entry.getLength());
@@ -242,6 +256,7 @@ final class FinalStateFile {
   private static void encodeEntry(FinalState state, WireWriter entry) {
     Remnant remnant = state.remnant();
     ReplicaRecord record = remnant.record();
+    entry.writeByte(state.isSupplementary() ? SUPPLEMENTARY_FORMAT : FORMAT);
     remnant.key().write(entry.writeLong(state.clusterId()));
     entry.writeVarLong(record.token()).writeVarLong(record.sequence());
     entry.writeBoolean(state.isProven()).writeBytes(record.state());
@@ -258,7 +273,7 @@ final class FinalStateFile {
       byte[] entry, int checksum, Function<WireReader, T> decoder) {
     WireReader reader = new WireReader().wrap(entry);
     try {
-      return computeChecksum(entry, entry.length) == checksum && reader.readUnsignedByte() == FORMAT
+      return computeChecksum(entry, entry.length) == checksum
           ? Optional.of(decoder.apply(reader))
           : Optional.empty();
     } catch (MalformedMessageException e) {
@@ -266,7 +281,16 @@ final class FinalStateFile {
     }
   }
 
+  private static int readFormat(WireReader entry) {
+    int format = entry.readUnsignedByte();
+    if (format != FORMAT && format != SUPPLEMENTARY_FORMAT) {
+      throw new MalformedMessageException("format=" + format + " must be 1 or 2");
+    }
+    return format;
+  }
+
   private static FinalState decodeEntry(WireReader entry) {
+    boolean isSupplementary = readFormat(entry) == SUPPLEMENTARY_FORMAT;
     long clusterId = entry.readLong();
     ActorKey key = ActorKey.read(entry);
     long token = entry.readVarLong();
@@ -288,7 +312,8 @@ final class FinalStateFile {
         clusterId,
         store,
         null,
-        new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot));
+        new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot),
+        isSupplementary);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

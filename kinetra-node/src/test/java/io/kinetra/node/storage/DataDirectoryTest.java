@@ -18,8 +18,10 @@ import io.kinetra.core.model.View;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -175,6 +177,35 @@ class DataDirectoryTest {
       assertThat(directory.readFinalStates(List.of()))
           .singleElement()
           .matches(FinalState::hasState);
+    }
+  }
+
+  private List<Integer> listEntryFormats() throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path.resolve("final_states")));
+    List<Integer> formats = new ArrayList<>();
+    for (int offset = 0; offset < content.limit(); offset += 8 + content.getInt(offset)) {
+      formats.add((int) content.get(offset + 8));
+    }
+    return formats;
+  }
+
+  /** Release 0.4.0 reads the entries before the first one whose format is not 1. */
+  @Test
+  void writesSupplementaryStatesLastInAFormatThatRelease040DoesNotRead() throws IOException {
+    FinalState proven = createFinalState("c0", Remnant.Source.PROVEN);
+    FinalState hosted = createFinalState("c1", Remnant.Source.HOST);
+    Remnant copy = createFinalState("c2", Remnant.Source.KEEPER).remnant();
+    FinalState held = new FinalState(1, LastStore.NONE, null, copy, /* isSupplementary= */ true);
+    try (DataDirectory directory = new DataDirectory(path)) {
+      // The first write creates the file, and the second one replaces it.
+      for (int writeCount = 0; writeCount < 2; writeCount++) {
+        directory.writeFinalStates(List.of(held, proven, hosted));
+
+        assertThat(listEntryFormats()).containsExactly(1, 1, 2);
+        assertThat(directory.readFinalStates(List.of()))
+            .usingRecursiveComparison()
+            .isEqualTo(List.of(proven, hosted, held));
+      }
     }
   }
 

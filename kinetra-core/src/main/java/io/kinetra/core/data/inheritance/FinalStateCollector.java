@@ -17,6 +17,7 @@ final class FinalStateCollector {
   private final long clusterId;
   private final View lastView;
   private final int selfSlot;
+  private final boolean isLeased;
   private final LastStore store;
   private final FinalView finalView;
   private final List<FinalState> states = new ArrayList<>();
@@ -25,11 +26,13 @@ final class FinalStateCollector {
       long clusterId,
       View lastView,
       int selfSlot,
+      boolean isLeased,
       StoreEpochLink.@Nullable Guard guard,
       AcceptanceTracker acceptances) {
     this.clusterId = clusterId;
     this.lastView = lastView;
     this.selfSlot = selfSlot;
+    this.isLeased = isLeased;
     finalView = new FinalView(lastView, lastView.getAddress(selfSlot));
     store = guard == null ? LastStore.NONE : describeStore(guard, acceptances);
   }
@@ -40,14 +43,21 @@ final class FinalStateCollector {
         guard.findRefusal() != null);
   }
 
+  /** Adds a record that no activation has. Release 0.4.0 wrote those only without a lease. */
+  void addRemnant(Remnant remnant) {
+    addState(remnant, isLeased);
+  }
+
   /**
    * A host keeps the row complete while a holder lacks the kind. A record that says "discard" has
    * no state, but keeps the older copies of a moved actor from passing as proven.
    */
-  void addRemnant(Remnant remnant) {
+  void addState(Remnant remnant, boolean isSupplementary) {
     if (remnant.getUse() != CopyHeader.Use.IN_STORE
         && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
-      states.add(new FinalState(clusterId, store, finalView, remnant));
+      states.add(
+          new FinalState(
+              clusterId, store, finalView, remnant, isSupplementary && !remnant.isProven()));
     }
   }
 
@@ -58,7 +68,13 @@ final class FinalStateCollector {
     if (earlier == null) {
       addRemnant(remnant);
     } else {
-      states.add(new FinalState(earlier.clusterId(), earlier.store(), finalView, remnant));
+      states.add(
+          new FinalState(
+              earlier.clusterId(),
+              earlier.store(),
+              finalView,
+              remnant,
+              earlier.isSupplementary() && !remnant.isProven()));
     }
   }
 

@@ -229,8 +229,15 @@ public final class Inheritances extends DataComponent {
     }
     FinalStateCollector collector =
         new FinalStateCollector(
-            lastClusterId, lastView, selfSlot, actorHost.findStoreGuard(), replicas.acceptances);
-    replicas.streamRemnants().forEach(collector::addRemnant);
+            lastClusterId,
+            lastView,
+            selfSlot,
+            cluster.isLeased(),
+            actorHost.findStoreGuard(),
+            replicas.acceptances);
+    replicas
+        .streamRemnants()
+        .forEach(remnant -> collector.addState(remnant, retained.isSupplementary(remnant)));
     ownStates.forEach(collector::addRemnant);
     moved.streamRemnants().forEach(collector::addRemnant);
     retained.listAll().forEach(collector::addRetainedCopy);

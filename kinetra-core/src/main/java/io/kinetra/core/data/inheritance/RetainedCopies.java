@@ -11,6 +11,7 @@ import io.kinetra.core.data.ShardedMap;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.LastStore;
+import io.kinetra.core.data.ledger.Origin;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.ledger.Remnant.Source;
 import io.kinetra.core.data.migration.ActorHost;
@@ -23,8 +24,10 @@ import io.kinetra.core.wire.InheritanceMessages.SuccessorQuery;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterators;
 import java.util.function.Function;
@@ -74,6 +77,9 @@ final class RetainedCopies extends DataComponent {
 
   /** What this process cannot use, but a later one may, as one that has the kind again. */
   private final List<FinalState> unusableStates = new ArrayList<>(0);
+
+  /** Of each {@link FinalState#isSupplementary} state that has started without a proof. */
+  private final Map<ActorKey, Long> supplementaryTokens = new HashMap<>(0);
 
   private int firstViewNumber;
   private int undecidedCount;
@@ -125,6 +131,11 @@ final class RetainedCopies extends DataComponent {
             unusableStates.stream().map(state -> new RetainedCopy(state, null)))
         .flatMap(Function.identity())
         .toList();
+  }
+
+  /** Returns whether an activation's {@code remnant} is still a supplementary final state. */
+  boolean isSupplementary(Remnant remnant) {
+    return Objects.equals(supplementaryTokens.get(remnant.key()), remnant.record().token());
   }
 
   /** Reserves and claims each name; the view is the first of a generation. */
@@ -401,10 +412,15 @@ final class RetainedCopies extends DataComponent {
 
   private void start(RetainedCopy copy, MovableActor actor) {
     remove(copy);
-    owner.replicas.startFromCopy(
-        actor,
+    Origin origin =
         copy.createOrigin(
-            time.getNowNanos(), owner.replicas.isRestarted(actor.getKindName()), time::defer));
+            time.getNowNanos(), owner.replicas.isRestarted(actor.getKindName()), time::defer);
+    if (copy.finalState != null
+        && copy.finalState.isSupplementary()
+        && origin.evidence() == Origin.Evidence.DOUBTFUL) {
+      supplementaryTokens.put(copy.getKey(), origin.record().token());
+    }
+    owner.replicas.startFromCopy(actor, origin);
     if (copy.isWriteOnly) {
       writers.add(actor);
     }

@@ -10,9 +10,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param view shared by all states of one stop, if they are all that the member had
  * @param remnant if it is proven, it completes the row, and is otherwise only the newest state left
+ * @param isSupplementary whether release 0.4.0 must not read it. That release ranks all states of
+ *     an activation alike, so this unproven one could start instead of the host's
  */
 public record FinalState(
-    long clusterId, LastStore store, @Nullable FinalView view, Remnant remnant) {
+    long clusterId,
+    LastStore store,
+    @Nullable FinalView view,
+    Remnant remnant,
+    boolean isSupplementary) {
+  /** Creates one that release 0.4.0 may read. */
+  public FinalState(long clusterId, LastStore store, @Nullable FinalView view, Remnant remnant) {
+    this(clusterId, store, view, remnant, /* isSupplementary= */ false);
+  }
+
   /** Returns the only entry of a member that had no state. It just carries {@code view}. */
   public static FinalState ofView(FinalView view) {
     byte[] metadata = new CopyHeader(CopyHeader.Use.IN_STORE, 0).encode();
@@ -32,7 +43,7 @@ public record FinalState(
   }
 
   public FinalState withView(@Nullable FinalView newView) {
-    return new FinalState(clusterId, store, newView, remnant);
+    return new FinalState(clusterId, store, newView, remnant, isSupplementary);
   }
 
   public boolean isProven() {
