@@ -1,7 +1,7 @@
 # S7: name=session-6 did not answer node=5 (unavailable); all 67 calls since time_ns=7023380103 had failed although a quorum had been well connected, with no new fault since time_ns=6215702810
 version: 1
 name: small
-seed: 13
+seed: 11130206094
 duration: 83s
 cluster: {nodes: 7, machines: 2}
 config: {ownership.policy: exclusive}
