@@ -9,7 +9,7 @@ Reminders waited behind those rows, which have the time 0.
 
 **Fix.**
 
-- Only a process's first poll makes its rows due, 1,024 at a time. Later it knows each of its stops, those of an eviction included.
+- Only a process's first poll, and its first [after an acceptance](bug-acceptance-leaves-own-wake-ups.md), makes its rows due, 1,024 at a time. Later it knows each of its stops, those of an eviction included.
 - A poll makes 1,024 rows of expired hosts due. A host stays expired while it has more, so one that was only late ends that with its next poll.
 - A poll renews its host first, and takes 256 rows with a real time besides the earliest 1,024.
 - Leases are revoked in batches after a step of the clock, and a poller whose starts a busy store refuses waits a second.

@@ -112,10 +112,6 @@ public interface CheckpointStore extends Application, FencedStore {
      */
     public record Running(String name, long leaseEndMillis, String host, long fencingToken) {}
 
-    Poll withNowMillis(long millis) {
-      return new Poll(kind, millis, host, isHostNew, runningActors, stoppedNames);
-    }
-
     long getLeaseEndMillis() {
       return nowMillis + WakeUps.LEASE_MILLIS;
     }

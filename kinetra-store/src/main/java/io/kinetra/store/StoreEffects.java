@@ -77,6 +77,7 @@ final class StoreEffects {
     boolean hasWakeUps = StoreValidation.overridesMethod(target, "takeWakeUps");
     CheckpointStore store = SimulatedStoreScope.selectStore(target, caller);
     EpochGuard guard = new EpochGuard(store);
+    PollHandler pollHandler = new PollHandler(store, guard);
     builder
         .addBatchEffect(CheckpointStore.LOAD, guardBatches(guard, store::loadAll))
         .addBatchEffect(CheckpointStore.SAVE, guardBatches(guard, store::saveAll))
@@ -111,7 +112,7 @@ final class StoreEffects {
             TAKE_WAKE_UPS,
             poll ->
                 hasWakeUps
-                    ? guard.runOperation(() -> takeWakeUps(store, poll))
+                    ? guard.runOperation(() -> pollHandler.takeWakeUps(poll))
                     : new TakenWakeUps(List.of(), 0))
         .setFencedStore(
             new FencedStores.CheckpointHandler(
@@ -126,12 +127,5 @@ final class StoreEffects {
   private static <I, O> BatchEffectHandler<I, O> guardBatches(
       EpochGuard guard, BatchEffectHandler<I, O> handler) {
     return inputs -> guard.runOperation(() -> handler.handle(inputs));
-  }
-
-  /** All nodes lease by the store's clock, so that one node's wrong clock delays nothing. */
-  private static TakenWakeUps takeWakeUps(CheckpointStore store, CheckpointStore.Poll nodePoll)
-      throws Exception {
-    CheckpointStore.Poll poll = nodePoll.withNowMillis(store.getWallMillis(nodePoll.nowMillis()));
-    return new TakenWakeUps(store.takeWakeUps(poll), poll.getLeaseEndMillis());
   }
 }

@@ -27,6 +27,29 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertStoredCoins(15);
   }
 
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {1, 3})
+  void restartsTheActorsWhoseStopsTheAcceptedDatabaseLacks(int nodeCount) throws Exception {
+    definition = definition.withRestartAfterHostLoss();
+    startCluster(nodeCount);
+    runSeconds(30);
+    store.isStandbyLagging = true;
+    askAll(STOP);
+    runSeconds(40);
+    assertThat(countRunningActors()).isZero();
+
+    acceptStandby();
+    runSeconds(10);
+
+    assertThat(countRunningActors()).isEqualTo(NAME_COUNT);
+  }
+
+  private long countRunningActors() {
+    return IntStream.range(0, NAME_COUNT)
+        .filter(index -> cluster.lookup(0, kind.getRef("w" + index)) instanceof Outcome.Ok)
+        .count();
+  }
+
   @ParameterizedTest(name = "isRefused={0}")
   @ValueSource(booleans = {false, true})
   void movesSavedStatesInDrainsBeforeTheAcceptance(boolean isRefused) throws Exception {
