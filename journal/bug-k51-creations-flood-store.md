@@ -12,7 +12,7 @@ each effect's queue in their order of arrival, and the pool gave up after 2 s.
 
 | Part | Rule |
 |---|---|
-| `StartLimiter` | A start's calls are its restore and the write that follows it. Once over 1,024 of a process are unfinished, and one is 0.45 s old, a core admits only as many as it has restored in 0.45 s. So a start takes about that long, whatever the store's rate |
+| `StartLimiter` | A start's calls are its restore and the write that follows it. Once over 1,024 of a process are unfinished, and one is 0.45 s old, a core admits only as many as it has restored in 0.45 s. So a start takes about that long, whatever the store's rate. A [distant store](bug-start-limit-collapses-on-distant-store.md) has a longer window |
 | `EffectQueue` | Writes of starts and takeovers have one of an effect's two batches, sized to take a second. A `persist` moves its actor's waiting write to the other. A call that would expire in the store does not start |
 | `ConnectionScheduler` | Batches of claims and first writes get half of the connections, and go last. A wait goes on while others succeed |
 | `InputGate` | A call that fails while others of its effect succeed has the cause "busy", which restarts the 30 s. A created actor stops only at a failure after them |

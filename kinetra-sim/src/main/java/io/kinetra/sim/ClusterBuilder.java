@@ -10,6 +10,7 @@ import io.kinetra.scenario.NetworkSpec;
 import io.kinetra.scenario.Scenario;
 import io.kinetra.scenario.WorkloadSpec;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -25,6 +26,7 @@ public final class ClusterBuilder {
   @Nullable ClusterListener listener;
   int spareNodeCount;
   int storeRowRate;
+  long storeLatencyNanos;
 
   private final long seed;
   private final int nodeCount;
@@ -94,6 +96,15 @@ public final class ClusterBuilder {
       throw new IllegalArgumentException("rowsPerSecond=" + rowsPerSecond + " must be >= 1");
     }
     storeRowRate = rowsPerSecond;
+    return this;
+  }
+
+  /** Delays each batch of calls of the checkpoint store by {@code latency}; the default is 0. */
+  public ClusterBuilder setStoreLatency(Duration latency) {
+    if (latency.isNegative()) {
+      throw new IllegalArgumentException("latency=" + latency + " must not be negative");
+    }
+    storeLatencyNanos = latency.toNanos();
     return this;
   }
 

@@ -48,7 +48,10 @@ final class TestSoftware implements NodeSoftware {
     applications = List.copyOf(builder.applications);
     sinks = List.copyOf(builder.sinks);
     listener = builder.listener;
-    storeCapacity = builder.storeRowRate == 0 ? null : new StoreCapacity(builder.storeRowRate);
+    storeCapacity =
+        builder.storeRowRate == 0 && builder.storeLatencyNanos == 0
+            ? null
+            : new StoreCapacity(builder.storeRowRate, builder.storeLatencyNanos);
   }
 
   void addInvariant(String description, BooleanSupplier condition) {

@@ -8,6 +8,7 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StopReason;
+import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
 import java.time.Duration;
@@ -29,8 +30,12 @@ class BusyStoreTest {
   private int nextIndex;
 
   private void startCluster(int rowsPerSecond) {
+    startCluster(SimulatedCluster.builder(1, 3).setStoreRowRate(rowsPerSecond));
+  }
+
+  private void startCluster(ClusterBuilder builder) {
     actors.definition = actors.definition.withoutIdleTimeout();
-    actors.start(SimulatedCluster.builder(1, 3).setStoreRowRate(rowsPerSecond));
+    actors.start(builder);
     actors.runSeconds(3);
     actors.ask("wallet", CREDIT);
     actors.startScript =
@@ -92,6 +97,38 @@ class BusyStoreTest {
     actors.cluster.runUntil(
         "all starts", Duration.ofMinutes(4), () -> startedNames.size() == 12_000);
     assertThat(actors.stopReasons).doesNotContain(StopReason.FINISHED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 200", "false, 400", "true, 200", "true, 400"})
+  void admitsAllStartsAgainAfterABurstOnADistantStore(boolean isReplicated, int latencyMillis) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    startCluster(SimulatedCluster.builder(1, 3).setStoreLatency(Duration.ofMillis(latencyMillis)));
+    createActorsForSeconds(2);
+    actors.cluster.execute(0, system -> createActors(system, 12_000, Placement.LOCAL));
+    createActorsForSeconds(15);
+    assertThat(failures).as("the refusals during the burst").isNotEmpty();
+    failures.clear();
+    createActorsForSeconds(10);
+    assertThat(failures.size()).isZero();
+  }
+
+  /** Offers 400 creations a second to node 0. */
+  private void createActorsForSeconds(int seconds) {
+    for (int round = 0; round < 20 * seconds; round++) {
+      actors.cluster.execute(0, system -> createActors(system, 20, Placement.LOCAL));
+      actors.cluster.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  /** A simulated node has one core and four processors. */
+  @Test
+  void refusesNoStartBelowTheThresholdOfTheNode() {
+    startCluster(20);
+    createActorsForSeconds(2);
+    assertThat(failures.size()).isZero();
+    createActorsForSeconds(2);
+    assertThat(createdNames.size()).isBetween(1_024, 1_200);
   }
 
   @Test

@@ -188,6 +188,11 @@ final class ActorThreads implements ExecutorDriver {
   }
 
   @Override
+  public int getMemberCount() {
+    return memberCount;
+  }
+
+  @Override
   public boolean hasSpareCore() {
     return memberCount == 1 || Runtime.getRuntime().availableProcessors() >= 2 * memberCount;
   }

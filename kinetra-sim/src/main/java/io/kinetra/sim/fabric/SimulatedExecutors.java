@@ -100,6 +100,11 @@ final class SimulatedExecutors implements ExecutorDriver {
   }
 
   @Override
+  public int getMemberCount() {
+    return node.getCore().count();
+  }
+
+  @Override
   public ActivationObserver.Factory getObservers() {
     return observers;
   }

@@ -8,18 +8,24 @@ public final class StoreCapacity {
   private static final int SLICE_ROW_COUNT = 4;
 
   private final long rowNanos;
+  private final long latencyNanos;
   private long idleNanos = Long.MIN_VALUE;
 
-  public StoreCapacity(int rowsPerSecond) {
-    rowNanos = 1_000_000_000L / rowsPerSecond;
+  /** A {@code rowsPerSecond} of 0 is unlimited. */
+  public StoreCapacity(int rowsPerSecond, long latencyNanos) {
+    rowNanos = rowsPerSecond == 0 ? 0 : 1_000_000_000L / rowsPerSecond;
+    this.latencyNanos = latencyNanos;
   }
 
-  /** Runs {@code task} on {@code node} once the store has processed {@code rowCount} rows. */
+  /**
+   * Runs {@code task} on {@code node} one latency after the store has processed {@code rowCount}
+   * rows.
+   */
   void runAfterRows(SimulatedNode node, int rowCount, Runnable task) {
     int sliceCount = Math.min(rowCount, SLICE_ROW_COUNT);
     idleNanos = Math.max(idleNanos, node.getNowNanos()) + sliceCount * rowNanos;
     node.schedule(
-        idleNanos,
+        sliceCount == rowCount ? idleNanos + latencyNanos : idleNanos,
         sliceCount == rowCount ? task : () -> runAfterRows(node, rowCount - sliceCount, task));
   }
 }

@@ -29,7 +29,7 @@ final class EffectQueue {
   private static final long BULK_BATCH_NANOS = 1_000_000_000;
 
   /** Below this length, a batch's time is that of its round trips. */
-  private static final int MIN_BULK_BATCH_COUNT = 64;
+  static final int MIN_BULK_BATCH_COUNT = 64;
 
   private static final int INITIAL_BULK_BATCH_COUNT = 256;
 

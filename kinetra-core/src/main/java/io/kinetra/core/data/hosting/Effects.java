@@ -182,7 +182,7 @@ public final class Effects extends DataComponent {
     maxRestoreBytes = driver.getMaxHeapBytes() / RESTORE_HEAP_DIVISOR;
     this.nodeAddress = nodeAddress;
     finalWrites = new FinalWrites(context, this);
-    startLimiter = new StartLimiter(context, catalog, driver.getCoreCount());
+    startLimiter = new StartLimiter(context, catalog, driver.getMemberCount());
     maxPendingCount = config.get(DataConfig.MAX_PENDING_EFFECTS);
     maxWaitingCount = config.get(ExecutorConfig.EFFECT_QUEUE_CAPACITY);
     maxBytes = config.get(ExecutorConfig.MAX_EFFECT_SIZE);
@@ -365,10 +365,13 @@ public final class Effects extends DataComponent {
     }
     Invocation first = batch.get(0);
     first.queue.observeResult(batch.size(), result, maxRestoreBytes);
-    first.queue.observeDuration(
-        batch.size(), first.isBackground, time.getNowNanos() - first.startNanos);
+    long durationNanos = time.getNowNanos() - first.startNanos;
+    first.queue.observeDuration(batch.size(), first.isBackground, durationNanos);
     if (result.isSuccess()) {
       first.queue.recordProgress(time.getNowNanos());
+      if (first.startingActor != null && batch.size() < EffectQueue.MIN_BULK_BATCH_COUNT) {
+        startLimiter.observeLatency(first.queue.isRestore, durationNanos);
+      }
     }
     List<EffectResult> results =
         result.isSuccess() && batch.get(0).queue.isBatched

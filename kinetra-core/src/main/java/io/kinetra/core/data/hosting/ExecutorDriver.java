@@ -22,6 +22,11 @@ public interface ExecutorDriver extends NodeClock, ThreadSupport {
     return 1;
   }
 
+  /** Returns the number of data loops in the process, which is {@code node.cores}. */
+  default int getMemberCount() {
+    return 1;
+  }
+
   /** Returns false if a worker would only take its time from another data loop of the process. */
   default boolean hasSpareCore() {
     return true;

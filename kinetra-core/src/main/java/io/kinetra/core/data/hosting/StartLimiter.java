@@ -15,12 +15,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits the starts of durable actors at the rate at which the checkpoint store finishes them. A
  * start's calls are its restore, and the write that follows that at once. While the store is
- * saturated, only as many may be unfinished as it has restored in the last {@link #WINDOW_NANOS},
- * which is therefore about the time that a start takes.
+ * saturated, only as many may be unfinished as it has restored in the last window, which is
+ * therefore about the time that a start takes. The limit can only grow if the window exceeds the
+ * latency of a start, so a distant store has a longer one.
  */
 final class StartLimiter extends DataComponent {
   /** Half of the time for which a request waits for a restore. */
-  private static final long WINDOW_NANOS = 450_000_000;
+  private static final long MIN_WINDOW_NANOS = 450_000_000;
+
+  /** Other nodes' load also raises the latency, and must not lengthen the window without bound. */
+  private static final long MAX_WINDOW_NANOS = 2_000_000_000;
+
+  /** Each call may wait for one batch before its own. The third latency lets the limit grow. */
+  private static final int LATENCIES_PER_WINDOW = 3;
 
   /** A process with fewer unfinished calls is not saturated, however cold or distant its store. */
   private static final int SATURATION_COUNT = 1_024;
@@ -42,8 +49,10 @@ final class StartLimiter extends DataComponent {
       new Object2LongLinkedOpenHashMap<>(0);
   private final Object2LongLinkedOpenHashMap<HostedActor> writeDeadlinesByActor =
       new Object2LongLinkedOpenHashMap<>(0);
+  private final RecentMinimum restoreLatency = new RecentMinimum();
+  private final RecentMinimum writeLatency = new RecentMinimum();
   private long saturationEndNanos = Long.MIN_VALUE;
-  private long windowIndex;
+  private long windowEndNanos = Long.MIN_VALUE;
   private boolean isExpiryScheduled;
   private int restoredCount;
   private int previousRestoredCount;
@@ -53,14 +62,14 @@ final class StartLimiter extends DataComponent {
 
   private Outcome.Refused<?> refusal = BUSY;
 
-  StartLimiter(DataContext context, ApplicationCatalog catalog, int coreCount) {
+  StartLimiter(DataContext context, ApplicationCatalog catalog, int memberCount) {
     super(context);
     durableKindIds =
         IntOpenHashSet.toSet(
             catalog.getKinds().stream()
                 .filter(ApplicationCatalog::isDurable)
                 .mapToInt(kind -> ActorKey.computeKindId(kind.name())));
-    saturationCount = Math.max(MIN_LIMIT, SATURATION_COUNT / coreCount);
+    saturationCount = Math.max(MIN_LIMIT, SATURATION_COUNT / memberCount);
   }
 
   /** Returns null if the actor of {@code key} may start now, or else the answer to its caller. */
@@ -74,7 +83,8 @@ final class StartLimiter extends DataComponent {
     boolean isSaturated =
         nowNanos < saturationEndNanos
             || (count > saturationCount
-                && nowNanos - startNanosByCall.getLong(startNanosByCall.firstKey()) > WINDOW_NANOS);
+                && nowNanos - startNanosByCall.getLong(startNanosByCall.firstKey())
+                    > computeWindowNanos());
     int limit = Math.max(MIN_LIMIT, Math.max(restoredCount, previousRestoredCount));
     if (isSaturated && count + admittedCount >= limit) {
       saturationEndNanos = nowNanos + SATURATION_NANOS;
@@ -119,13 +129,25 @@ final class StartLimiter extends DataComponent {
     }
   }
 
+  /** Takes the time in the store of a batch of starts that was too short to load the store. */
+  void observeLatency(boolean isRestore, long latencyNanos) {
+    (isRestore ? restoreLatency : writeLatency).addSample(time.getNowNanos(), latencyNanos);
+  }
+
+  private long computeWindowNanos() {
+    long nanos = LATENCIES_PER_WINDOW * (restoreLatency.getValue() + writeLatency.getValue());
+    return Math.max(MIN_WINDOW_NANOS, Math.min(nanos, MAX_WINDOW_NANOS));
+  }
+
   private void advanceWindow() {
-    long index = Math.floorDiv(time.getNowNanos(), WINDOW_NANOS);
-    if (index != windowIndex) {
-      previousRestoredCount = index == windowIndex + 1 ? restoredCount : 0;
+    long nowNanos = time.getNowNanos();
+    if (nowNanos >= windowEndNanos) {
+      long windowNanos = computeWindowNanos();
+      boolean isAdjacent = nowNanos < windowEndNanos + windowNanos;
+      previousRestoredCount = isAdjacent ? restoredCount : 0;
       restoredCount = 0;
       admittedCount = 0;
-      windowIndex = index;
+      windowEndNanos = (isAdjacent ? windowEndNanos : nowNanos) + windowNanos;
     }
   }
 
