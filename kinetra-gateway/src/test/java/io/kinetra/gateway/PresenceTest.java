@@ -134,6 +134,21 @@ class PresenceTest implements GatewayApplication {
     assertThat(takeBody()).isEqualTo("{'online':['friend-0']}");
   }
 
+  /** The friends cover most presence actors, so some of those survive with the last report. */
+  @Test
+  void unlistsThePlayersOfAGatewayWhoseNodeHasCrashed() throws Exception {
+    List<String> names = createFriends(40);
+    for (String name : names) {
+      openFriend(name.equals("friend-0") ? first : second, name);
+    }
+    socket.startPongs().send(new ClientFrame.Watch(1, "kinetra.presence/ann", 0, 0));
+    waitUntil(() -> takeBody().equals("{'online':['" + String.join("','", names) + "']}"));
+
+    nodes.get(1).abort();
+
+    waitUntil(() -> takeBody().equals("{'online':['friend-0']}"));
+  }
+
   /** Acts as a gateway that crashes after its first report. */
   private void reportOnceAsAnotherGateway(String player) throws Exception {
     byte[] digest = MessageDigest.getInstance("SHA-256").digest(TestBinarySocket.toBytes(player));
