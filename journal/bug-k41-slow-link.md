@@ -6,7 +6,7 @@
 
 **Causes.** When the socket became writable, the waiting updates filled it in the same call, and subscriptions and presence look for room in later tasks. And `BinaryWriter` ended a message only after it had reached 16 KiB, so one could have almost 32 KiB, whose transfer the client took for silence.
 
-**Fix.** Before the updates, the blocked channels get their turn. Presence sends at once. The subscriptions share 16 KiB as a deficit round robin, and may spend their share on a full socket, so none starves another either. A frame that would take a message past 16 KiB begins the next one. Both are changes of the gateway, so they apply to every client, also those of 0.4.0.
+**Fix.** Before the updates, the blocked channels get their turn. Presence sends at once. The subscriptions may send 16 KiB on a full socket (first as a deficit round robin; see bug-subscriptions-delay-replies.md). A frame that would take a message past 16 KiB begins the next one. Both are changes of the gateway, so they apply to every client, also those of 0.4.0.
 
 **Tests.** `SlowLinkTest`; `TestBinarySocket` checks the length of every message in the module's tests. The conformance suite has "gets long events on a link of 64 kbit/s".
 

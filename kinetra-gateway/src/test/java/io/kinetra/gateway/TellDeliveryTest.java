@@ -61,6 +61,31 @@ class TellDeliveryTest {
     assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("unknown");
   }
 
+  /** Only {@code unavailable} refuses the requests that the gateway has not read. */
+  @Test
+  void endsADrainAsUnavailableAfterAnEarlierHostFailure() throws Exception {
+    TestWebSocket json = gateway.openWebSocket("'player':'ann'");
+    TestBinarySocket leaving = TestBinarySocket.open(gateway, "bob", 0);
+    TestBinarySocket staying = TestBinarySocket.open(gateway, "eve", 0);
+    json.request("'op':'tell','actor':'room/a','method':'name'");
+    leaving.request(ClientFrame.Operation.TELL, "room/a", "name", "");
+    staying.request(ClientFrame.Operation.TELL, "room/a", "name", "");
+    nodes.get(0).abort();
+    // A loss counts for every connection with an earlier tell to that shard.
+    nodes.get(1).tell(TestApplication.ROOM.getRef("a"), "lost").join();
+    waitUntilLookupIsAnswered();
+    assertThat(json.request("'op':'flush'").path("outcome").asText()).isEqualTo("unknown");
+    leaving.send(new ClientFrame.Leave());
+    leaving.expectGoodbye(Status.INTERNAL_ERROR, GatewayFrame.Action.RECONNECT);
+
+    var unused = nodes.get(1).drain();
+
+    GatewayFrame.Goodbye goodbye = staying.takeFrame(GatewayFrame.Goodbye.class);
+    assertThat(goodbye.status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(goodbye.message()).contains("has not confirmed the tells");
+    assertThat(json.takeMessage().path("code").asInt()).isEqualTo(4503);
+  }
+
   @Test
   void confirmsATellToAHostThatHasDrainedSince() throws Exception {
     TestWebSocket json = gateway.openWebSocket("'player':'ann'");

@@ -133,7 +133,7 @@ final class ActorCalls {
    * Looks the target of {@code tells} up, also while the node drains. {@code callback} gets whether
    * its host has answered or it has none, and no message may have been lost on its way.
    */
-  void probeHost(TellBarrier.Tells tells, Consumer<Boolean> callback) {
+  void probeHost(TellBarrier.Tells tells, Consumer<TellBarrier.ProbeResult> callback) {
     ioThread.submitToNode(
         new IoThread.NodeTask() {
           @Override
@@ -145,14 +145,17 @@ final class ActorCalls {
                       outcome instanceof Outcome.Ok
                           || (outcome instanceof Outcome.Refused<Owner> refused
                               && refused.reason() == Refusal.NOT_FOUND);
-                  boolean isConfirmed = isAnswered && !tells.mayBeLost((NodeScope) system);
-                  ioThread.execute(() -> callback.accept(isConfirmed));
+                  TellBarrier.ProbeResult result =
+                      isAnswered
+                          ? tells.checkLoss((NodeScope) system)
+                          : TellBarrier.ProbeResult.UNANSWERED;
+                  ioThread.execute(() -> callback.accept(result));
                 });
           }
 
           @Override
           public void handleRefusal() {
-            callback.accept(false);
+            callback.accept(TellBarrier.ProbeResult.UNANSWERED);
           }
         });
   }

@@ -52,6 +52,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   final ClientClock clientClock = new ClientClock();
   final InputWindow inputWindow;
   final SubscriptionGate subscriptionGate = new SubscriptionGate(ioThread, this::handleHeldFrame);
+  final EventAllowance eventAllowance = new EventAllowance();
   final InputHandover inputHandover = new InputHandover(this);
   final AcceptedInputs acceptedInputs = new AcceptedInputs(MAX_CHANNEL_COUNT);
 
@@ -80,8 +81,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private @Nullable String pendingToken;
 
   private @Nullable String nextTraceParent;
-  private boolean hasLeft;
   private long lastReadNanos;
+  private boolean hasPingSinceRead;
 
   BinaryConnection(GatewayContext gateway, Channel channel) {
     super(
@@ -403,12 +404,8 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
 
   @Override
   void resumeBlockedChannels() {
-    List<ClientChannel> blocked =
-        channels.values().stream().filter(open -> open.isBlocked).toList();
-    for (ClientChannel open : blocked) {
-      open.isBlocked = false;
-      open.handleWritable(FrameWriter.PART_LENGTH / blocked.size());
-    }
+    eventAllowance.beginRound();
+    ClientChannel.resumeBlockedChannels(channels.values());
   }
 
   private boolean tryAdmitChannel(long number, long firstUnapplied) {
@@ -530,11 +527,15 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     sendPeriodicPing();
   }
 
-  /** A client whose bytes no longer arrive must notice a silence too, and go elsewhere. */
+  /**
+   * A client whose bytes no longer arrive must notice a silence too, and go elsewhere. One ping
+   * follows every read, because a pause of this thread can use up the timeout.
+   */
   private void sendPeriodicPing() {
     long timeoutNanos =
         Math.max(MIN_READ_TIMEOUT_NANOS, 3 * gateway.node.getTimeouts().getClientPingNanos());
-    if (gateway.node.getNanoTime() - lastReadNanos < timeoutNanos) {
+    if (!hasPingSinceRead || gateway.node.getNanoTime() - lastReadNanos < timeoutNanos) {
+      hasPingSinceRead = true;
       isPingDue = true;
       deferFrames();
     }
@@ -543,6 +544,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     lastReadNanos = gateway.node.getNanoTime();
+    hasPingSinceRead = false;
     super.channelReadComplete(context);
   }
 

@@ -3,6 +3,9 @@ package io.kinetra.gateway.server;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.Result;
 import io.kinetra.protocol.GatewayFrame;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,18 @@ abstract class ClientChannel {
     this.actor = actor;
   }
 
+  static void resumeBlockedChannels(Collection<ClientChannel> channels) {
+    List<ClientChannel> blocked =
+        channels.stream()
+            .filter(open -> open.isBlocked)
+            .sorted(Comparator.comparingLong(ClientChannel::getLastSendIndex))
+            .toList();
+    for (ClientChannel open : blocked) {
+      open.isBlocked = false;
+      open.handleWritable();
+    }
+  }
+
   /** Does the work that waited for access to {@code target}, or throws a refusal. */
   abstract void advance(Target<?, ?> target);
 
@@ -52,11 +67,13 @@ abstract class ClientChannel {
   /** Runs about once a second. */
   void runPeriodicTasks() {}
 
-  /**
-   * Runs when the socket takes bytes again. This channel may send {@code quantum} bytes even after
-   * others have filled the socket.
-   */
-  void handleWritable(int quantum) {}
+  /** Runs when the socket takes bytes again, in the order of {@link #getLastSendIndex}. */
+  void handleWritable() {}
+
+  /** Returns a number that is lower for a subscription that has sent less recently. */
+  long getLastSendIndex() {
+    return 0;
+  }
 
   /** Runs when the token has changed, or a grant has been revoked. */
   void recheckAccess() {

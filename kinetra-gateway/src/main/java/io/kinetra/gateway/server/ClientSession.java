@@ -53,7 +53,7 @@ final class ClientSession {
   private final boolean isPlayer;
   private final Runnable admission;
   private final ClientStream stream;
-  private final TellBarrier tellBarrier;
+  final TellBarrier tellBarrier;
   private Caller caller;
   private Credential credential;
   private long revocationVersion;
@@ -242,7 +242,9 @@ final class ClientSession {
     return !tellBarrier.isConfirmed();
   }
 
-  /** {@code unavailable} says that no unanswered request was handled, and that no tell was lost. */
+  /**
+   * {@code unavailable} says that no unanswered request was handled, and that no tell is at risk.
+   */
   Reason getCloseReason() {
     return hasPendingRequest() || hasUnconfirmedTell() ? Reason.INTERNAL_ERROR : Reason.UNAVAILABLE;
   }

@@ -37,15 +37,12 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   private long startDeadlineNanos = NO_DEADLINE;
 
-  /**
-   * The bytes that may be sent while the socket is full, as in a deficit round robin. Events are
-   * sent in a later task than updates, so they would otherwise never find room on a slow link.
-   */
-  private int allowance;
+  private final EventAllowance.Share allowance;
 
   EventChannel(BinaryConnection connection, ClientSession session, ClientFrame.Subscribe frame) {
     super(connection, session, frame.channel(), frame.actor());
     this.frame = frame;
+    allowance = connection.eventAllowance.createShare();
     if (frame.cursor().length == 0 && frame.start() == ClientFrame.Start.NEXT) {
       connection.subscriptionGate.addSubscription(this);
       startDeadlineNanos = connection.gateway.node.getNanoTime() + MAX_START_DELAY_NANOS;
@@ -109,8 +106,13 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   }
 
   @Override
-  void handleWritable(int quantum) {
-    allowance = Math.min(allowance, 0) + quantum;
+  long getLastSendIndex() {
+    return allowance.getLastSendIndex();
+  }
+
+  @Override
+  void handleWritable() {
+    allowance.joinRound();
     if (membership != null) {
       membership.subscriber().resume();
     }
@@ -118,6 +120,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   void runPeriodicTasks() {
+    allowance.expireReservation();
     if (membership != null) {
       requestAccess();
       session.grants.renewGrant(membership.target());
@@ -126,7 +129,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   @Override
   public boolean canSend() {
-    boolean hasRoom = allowance > 0 || connection.writer.isWritable();
+    boolean hasRoom = allowance.canSend() || connection.writer.isWritable();
     isBlocked |= !hasRoom;
     return hasRoom
         && !connection.isClosing()
@@ -155,9 +158,7 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
   }
 
   private void sendFrame(byte[] body, Function<byte[], GatewayFrame> toFrame) {
-    if (!connection.writer.isWritable()) {
-      allowance -= FRAME_OVERHEAD + body.length;
-    }
+    allowance.countFrame(connection.writer.isWritable() ? 0 : FRAME_OVERHEAD + body.length);
     connection.sendChannelFrame(number, body, toFrame);
   }
 }

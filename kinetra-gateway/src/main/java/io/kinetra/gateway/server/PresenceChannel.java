@@ -103,7 +103,7 @@ final class PresenceChannel extends ClientChannel {
   }
 
   @Override
-  void handleWritable(int quantum) {
+  void handleWritable() {
     sendChanges();
   }
 

@@ -17,6 +17,15 @@ final class TellBarrier {
   /** Only the actors that were told most recently are awaited. */
   private static final int MAX_ACTOR_COUNT = 256;
 
+  /** What a lookup proves about the messages before it. */
+  enum ProbeResult {
+    CONFIRMED,
+
+    /** The actor's host has answered, but the router has given up an earlier message. */
+    EARLIER_LOSS,
+    UNANSWERED
+  }
+
   /** The unconfirmed messages to one actor. Only the data loop calls its methods. */
   static final class Tells {
     final ActorRef<?, ?> target;
@@ -31,8 +40,10 @@ final class TellBarrier {
       firstId = Math.min(firstId, scope.getNextMessageId());
     }
 
-    boolean mayBeLost(NodeScope scope) {
-      return firstId != Long.MAX_VALUE && scope.mayHaveLostOneWayMessage(target, firstId);
+    ProbeResult checkLoss(NodeScope scope) {
+      return firstId != Long.MAX_VALUE && scope.mayHaveLostOneWayMessage(target, firstId)
+          ? ProbeResult.EARLIER_LOSS
+          : ProbeResult.CONFIRMED;
     }
   }
 
@@ -43,6 +54,9 @@ final class TellBarrier {
 
   /** It stays set, because a later lookup does not prove that the earlier messages arrived. */
   private boolean hasFailedLookup;
+
+  private boolean isGatewayStopping;
+  private boolean hasUnansweredLookupInStop;
 
   /** {@code listener} runs whenever the last pending lookup has ended. */
   TellBarrier(ActorCalls calls, Runnable listener) {
@@ -78,8 +92,25 @@ final class TellBarrier {
     return toldActors.isEmpty() && pendingLookupCount == 0 && !hasFailedLookup;
   }
 
-  private void handleLookupEnd(boolean isAnswered) {
-    hasFailedLookup |= !isAnswered;
+  /** Runs when the gateway begins a planned stop. */
+  void markGatewayStop() {
+    isGatewayStopping = true;
+  }
+
+  /**
+   * Returns whether a planned stop puts no message at risk: the hosts have all of them, except
+   * those that an earlier failure has lost.
+   */
+  boolean isFlushedForStop() {
+    return isGatewayStopping
+        && toldActors.isEmpty()
+        && pendingLookupCount == 0
+        && !hasUnansweredLookupInStop;
+  }
+
+  private void handleLookupEnd(ProbeResult result) {
+    hasFailedLookup |= result != ProbeResult.CONFIRMED;
+    hasUnansweredLookupInStop |= isGatewayStopping && result == ProbeResult.UNANSWERED;
     if (--pendingLookupCount == 0) {
       listener.run();
     }

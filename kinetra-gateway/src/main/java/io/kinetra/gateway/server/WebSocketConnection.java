@@ -51,6 +51,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   private long closeStartNanos;
   private int rateRefusalCount;
 
+  /** Whether a binary client has sent LEAVE or was refused, after which no frame is handled. */
+  boolean hasLeft;
+
   private boolean isLeaving;
   private boolean isClosing;
 
@@ -208,6 +211,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     if (session != null) {
       session.watches.endPresences();
       session.setOffline();
+      session.tellBarrier.markGatewayStop();
     }
     handleNodeUnavailable();
   }
@@ -217,6 +221,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     super.handleGatewayClose();
     if (session != null) {
       session.setOffline();
+      session.tellBarrier.markGatewayStop();
     }
     isLeaving = true;
     closeIfLeaving();
@@ -252,14 +257,23 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
           writer.addLastUpdates(unsentUpdates);
         }
       }
-      sendClose(
-          session != null && session.hasUnconfirmedTell()
-              ? new Result.Refused(
-                  Reason.INTERNAL_ERROR,
-                  "a host has not confirmed the tells of this connection; try another gateway")
-              : new Result.Refused(
-                  Reason.UNAVAILABLE, "this connection ends; try another gateway"));
+      sendClose(createLeaveCause());
     }
+  }
+
+  /**
+   * Only {@code unavailable} refuses the requests that were not read, so an earlier loss of tells
+   * does not replace it in a planned stop. A client that has asked for the close has none unread.
+   */
+  private Result.Refused createLeaveCause() {
+    if (session == null || !session.hasUnconfirmedTell()) {
+      return new Result.Refused(Reason.UNAVAILABLE, "this connection ends; try another gateway");
+    }
+    return new Result.Refused(
+        session.tellBarrier.isFlushedForStop() && !hasLeft
+            ? Reason.UNAVAILABLE
+            : Reason.INTERNAL_ERROR,
+        "a host has not confirmed the tells of this connection; try another gateway");
   }
 
   private void sendGatewaysIfOutdated() {
