@@ -24,8 +24,8 @@ import io.kinetra.core.wire.InheritanceMessages.SuccessorQuery;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +79,7 @@ final class RetainedCopies extends DataComponent {
   private final List<FinalState> unusableStates = new ArrayList<>(0);
 
   /** Of each {@link FinalState#isSupplementary} state that has started without a proof. */
-  private final Map<ActorKey, Long> supplementaryTokens = new HashMap<>(0);
+  private final Map<ActorKey, Long> supplementaryTokens = new LinkedHashMap<>(0);
 
   private int firstViewNumber;
   private int undecidedCount;
