@@ -1,7 +1,7 @@
 # S7: name=session-0 did not answer node=8 (overloaded); all 226 calls since time_ns=24321501739 had failed although a quorum had been well connected, with no new fault since time_ns=24270184134
 version: 1
 name: small
-seed: 68000000136
+seed: 68000001008
 duration: 88s
 cluster: {nodes: 9, machines: 9}
 network: {latency: 66us, jitter: 5685us, loss: 0.01, mtu: 1280}
