@@ -6,11 +6,11 @@ its mailbox at once, so a starved node refused requests behind ticks ([K48](bug-
 ## The design
 
 1. **A window** (`ActorTimers`). A due timer waits outside the mailbox, in the queue of its kind and cost. At most 16 are released at once, and the next ones only when the
-   mailboxes that those have made runnable, up to three messages deep, have run. Each queue has its own window, so one overloaded kind leaves another on time.
+   mailboxes that those have made runnable, up to three messages deep, have run, or for the receivers of messages after 100 ms ([why](bug-receivers-stop-timers.md)). Each queue has its own window, so one overloaded kind leaves another on time.
    One actor's timers keep their order. Timers of the node, the store, a retry or a request's handler do not wait.
 2. **A time budget** of 1 ms for each poll, against 3 ms for reading.
 3. **A rate limit** (`TimerThrottle`), for the load that a tick causes elsewhere. It falls while input queues on the node or a router of its machine, or turns exceed 120 ms,
-   down to a quarter of the node's inputs. It counts expiries and their messages, so a tick that the application skips is cheap.
+   down to a quarter of the node's inputs. It counts expiries and their messages, so a tick that the application skips is cheap. Each queue has its own debt ([why](bug-fan-out-delays-other-kinds.md)).
 4. **Late timers count as saturation,** which moves actors away.
 
 ## What each step gained

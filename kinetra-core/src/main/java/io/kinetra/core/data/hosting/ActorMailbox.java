@@ -59,6 +59,9 @@ final class ActorMailbox extends Mailbox {
   /** The turns between that timer's expiry and this mailbox's turn. */
   int timerDepth;
 
+  /** The generation of {@link #timerOrigin} in which this mailbox entered its run queue. */
+  int timerGeneration;
+
   /** When this mailbox entered its run queue. */
   long readyNanos;
 

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The application's timers. A due timer of an actor enters its mailbox only when the work from
- * earlier timers of such actors has nearly ended. So an overload makes timers late, and fills no
- * mailbox or run queue in which a request would wait. See journal/timer-backpressure.md.
+ * earlier timers of such actors has nearly ended, or has waited in its receivers for {@link
+ * #RECEIVER_TIMEOUT_NANOS}. So an overload by many ticks makes timers late, and fills no mailbox or
+ * run queue in which a request would wait. See journal/timer-backpressure.md.
  */
 final class ActorTimers extends DataComponent {
   private static final long IDLE_RETRY_NANOS = 2_000_000_000;
@@ -22,6 +23,9 @@ final class ActorTimers extends DataComponent {
 
   /** The handler time of a window of slower timers. */
   private static final long WINDOW_NANOS = 2 * Scheduler.QUANTUM_NANOS;
+
+  /** The longest time for which the receivers of earlier timers' messages keep a window full. */
+  private static final long RECEIVER_TIMEOUT_NANOS = 100_000_000;
 
   final TimerThrottle throttle;
   private final Mailboxes mailboxes;
@@ -65,19 +69,29 @@ final class ActorTimers extends DataComponent {
 
   /** Counts a one-way message that an actor has sent. */
   void observeTell() {
-    if (runQueues.isRunningTimerWork()) {
-      throttle.addInput();
+    TimerRunQueue origin = runQueues.getTimerOrigin();
+    if (origin != null) {
+      throttle.addInput(origin);
     }
   }
 
   /** Returns when {@link #releaseTimers} takes a timer, unless a turn must run before that. */
   long getNextDeadlineNanos() {
+    long deadlineNanos = Long.MAX_VALUE;
     for (int index = 0; index < dueQueues.size(); index++) {
-      if (countFreeEntries(dueQueues.get(index)) > 0) {
-        return Math.max(throttle.getReleaseNanos(), time.getNowNanos());
-      }
+      deadlineNanos = Math.min(deadlineNanos, computeReleaseNanos(dueQueues.get(index)));
     }
-    return Long.MAX_VALUE;
+    return Math.max(deadlineNanos, time.getNowNanos());
+  }
+
+  private long computeReleaseNanos(TimerRunQueue queue) {
+    int freeCount = countFreeEntries(queue);
+    if (freeCount > 0) {
+      return throttle.getReleaseNanos(queue);
+    }
+    return freeCount + queue.pendingReceiverCount > 0
+        ? Math.max(throttle.getReleaseNanos(queue), queue.lastReleaseNanos + RECEIVER_TIMEOUT_NANOS)
+        : Long.MAX_VALUE;
   }
 
   boolean canReleaseTimers() {
@@ -86,19 +100,23 @@ final class ActorTimers extends DataComponent {
 
   /** Fills the window of each queue with its oldest timers. */
   void releaseTimers() {
-    if (throttle.getReleaseNanos() > time.getNowNanos()) {
-      return;
-    }
-    long windowSize = throttle.getMaxWindowSize();
     for (int index = dueQueues.size() - 1; index >= 0; index--) {
       TimerRunQueue queue = dueQueues.get(index);
+      if (computeReleaseNanos(queue) > time.getNowNanos()) {
+        continue;
+      }
+      if (countFreeEntries(queue) <= 0) {
+        queue.resetPendingReceivers();
+      }
+      queue.lastReleaseNanos = time.getNowNanos();
+      long windowSize = throttle.getMaxWindowSize(queue);
       int batchedCount = runQueues.countBatchedInputs();
       runQueues.setTimerOrigin(queue, 0);
       int maxCount = Math.min(countFreeEntries(queue), queue.dueTimers.size());
       for (long count = Math.min(maxCount, windowSize); count > 0; count--) {
         ArmedTimer armed = queue.dueTimers.remove();
         if (armed.queue != null) {
-          throttle.addInput();
+          throttle.addInput(queue);
           deliverExpiry(armed);
         }
       }
@@ -124,7 +142,8 @@ final class ActorTimers extends DataComponent {
   private static int countFreeEntries(TimerRunQueue queue) {
     long costNanos = Objects.requireNonNull(queue.dueTimers.element().owner).getCostNanos();
     return (int) Math.min(1 + WINDOW_NANOS / (1 + costNanos), MAX_WINDOW_SIZE)
-        - queue.pendingMailboxCount;
+        - queue.pendingExpiryCount
+        - queue.pendingReceiverCount;
   }
 
   private void deliverExpiriesUpTo(@Nullable ArmedTimer latest) {

@@ -115,8 +115,8 @@ final class RunQueues {
     timerDepth = depth;
   }
 
-  boolean isRunningTimerWork() {
-    return timerOrigin != null;
+  @Nullable TimerRunQueue getTimerOrigin() {
+    return timerOrigin;
   }
 
   void add(ActorMailbox mailbox, long nowNanos) {
@@ -126,8 +126,8 @@ final class RunQueues {
         origin == null ? getQueue(mailbox.actor, isAwaited) : getTimerQueue(mailbox.actor);
     mailbox.timerOrigin = origin;
     if (origin != null) {
-      origin.pendingMailboxCount++;
       mailbox.timerDepth = timerDepth;
+      origin.addPendingMailbox(mailbox);
     }
     if (queue.count == 0) {
       activeQueues.add(queue);
@@ -183,7 +183,7 @@ final class RunQueues {
     ActorMailbox mailbox = queue.getFirst();
     mailbox.isQueued = false;
     if (mailbox.timerOrigin != null) {
-      mailbox.timerOrigin.pendingMailboxCount--;
+      mailbox.timerOrigin.removePendingMailbox(mailbox);
     }
     queue.removeFirst();
     return mailbox;
