@@ -115,8 +115,8 @@ final class RunQueues {
     timerDepth = depth;
   }
 
-  @Nullable TimerRunQueue getTimerOrigin() {
-    return timerOrigin;
+  boolean isRunningTimerWork() {
+    return timerOrigin != null;
   }
 
   void add(ActorMailbox mailbox, long nowNanos) {
