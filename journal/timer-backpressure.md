@@ -65,3 +65,5 @@ and 15.3, 20.6 and 13.6 s after. The noise exceeds any difference, so a cost of 
 `deploy-on-busy-machines` ends 0 to 30 requests as `unknown` instead of 576, and stays open: four of eight seeds fail.
 
 A step of bulk work is at least one segment of the registrations, up to 3,072 records. So a view still makes turns of a second on a loop that is 500 times slower.
+
+The planted bug `slow-handler-blames-node` no longer evicted a host whose handler takes 700 ms, since such a turn is now below the limit. Its test uses 1 s, and the unpatched build must pass that too.

@@ -212,7 +212,9 @@ class PlantedBugTest {
 
   @Test
   void slowHandlerExposesTheEvictionOfItsHost() throws Exception {
-    String scenario = LocalFaultTest.BUSY_HANDLER_SCENARIO;
+    // Only a turn of half the request timeout counts as a stall.
+    String scenario =
+        LocalFaultTest.BUSY_HANDLER_SCENARIO.replaceFirst("length: \\w+", "length: 1s");
     assertThat(Trial.run(ScenarioReader.readText(scenario), List.of()).report().violations())
         .isEmpty();
     try (PatchedBuild build =
