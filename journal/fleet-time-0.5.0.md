@@ -26,9 +26,14 @@ Late ticks are skipped, so a build could save cores by handling fewer. Each row 
 | C | `matches-cores`, 621 | a36b4bcd | 98 | 7.4, 54 | 0.05% | 99.89% | 4.6, 1.0 | Inconclusive |
 | C | `cores-faults`, 622 | a36b4bcd | 77 | 5.9, 90 | 6.4% | 99.13% | 4.2, 6.0, 5.8, 4.6 | Inconclusive |
 | C | `cores-faults`, 622 | 0.4.0 | 103 | 16, 212 | 7.2% | 99.32% | 5.6, 7.1, 10.7, 4.9 | Inconclusive |
+| C | `matches-faults`, 1,200 processes, 623 | a36b4bcd | 184 | 32, 307 | 5.7% | 97.76% | 5.8, 11.0, 11.3, 7.1 | Fail: one healthy node evicted (S2), 678 of P5 |
+| C | Steady, 624 | 0.4.0 | 144 | 29, 278 | 4.2% | 99.89% | | Inconclusive |
+| C | Steady, 624 | 90fb4e0f | 100 | 9.7, 262 | 0.40% | 99.50% | | Inconclusive |
+| C | `replicated-many`, 625 | 90fb4e0f | 62 | 12, 153 | 3.5% | 98.13% | 5.7, 8.0, 8.3 | Fail: 120 of P5 |
 
-No run evicted a healthy node. B's failures lay around one machine that lost 48 to 60% of its time to the hypervisor, and led to [this fix](bug-slow-redirect-is-unavailable.md); those of `replicated-many` were not traced.
-C's hypervisors took only 3 to 8%, so its runs do not test that fix. The profiler ran on four machines in A's runs and in B's first.
+Only the run of 1,200 processes evicted a healthy node, for lack of progress, on a machine without idle time whose compilers took two cores. It did not violate S3 (K58). On other machines, 0.4.0 had evicted 22.
+B's failures lay around one machine that lost 48 to 60% of its time to the hypervisor, and led to [this fix](bug-slow-redirect-is-unavailable.md); those of `replicated-many` were not traced.
+C's hypervisors took 3 to 12% on average. Its last steady run, with 12%, had no violation, but hardly a shorter tail than 0.4.0's, and handled fewer ticks. The profiler ran on four machines in A's runs and in B's first.
 
 ## Where the time goes
 
@@ -54,9 +59,9 @@ Registering the actors took 6.4 s with 0.4.0, and 8.9 s with the new build.
 
 | Figure | Target | Measured | |
 |---|---|---|---|
-| Cores for 48 million messages/s | 0.67 times | 0.70 (B), 0.71 (C); with the tunnels 0.82 and 0.80 | Missed |
-| A typical request without faults | A third | 0.36 (B) | Missed |
-| Its slowest 1% | A third | 0.25 (B) | Met |
+| Cores for 48 million messages/s | 0.67 times | 0.70 (B), 0.71 and 0.70 (C); with the tunnels 0.80 to 0.82 | Missed |
+| A typical request without faults | A third | 0.36 (B), 0.34 (C) | Missed |
+| Its slowest 1% | A third | 0.25 (B), 0.94 (C) | Met in one run of two |
 | Failover of a machine, a fifth, a third | 5, 6, 7 s | 4.2 and 4.6, 6.0, 5.8 s (C); an earlier build 5.9 and 5.2, 5.7, 6.1 s (B) | Met in one run of two |
 | A killed process | 0.5 s | 1.0 s | Missed |
 | [Replicated starts](store-cost-of-starts.md) per CPU-second of the database | 2 times | 1.15 to 2.2 | Missed, except for bursts of compressible states |

@@ -26,8 +26,8 @@ final class StartLimiter extends DataComponent {
   /** Other nodes' load also raises the latency, and must not lengthen the window without bound. */
   private static final long MAX_WINDOW_NANOS = 2_000_000_000;
 
-  /** Each call may wait for a batch and for a connection. Twice that time lets the limit grow. */
-  private static final int LATENCIES_PER_WINDOW = 6;
+  /** Each call may wait for one batch before its own. The third latency lets the limit grow. */
+  private static final int LATENCIES_PER_WINDOW = 3;
 
   /** A process with fewer unfinished calls is not saturated, however cold or distant its store. */
   private static final int SATURATION_COUNT = 1_024;
