@@ -11,11 +11,7 @@
 
 **Wrong guess.** A delay that counts from the start never ends for an actor whose activations are all shorter. It now ends at the next full second of the wall clock.
 
-**Open.** The first two have expected failures in `OutboxProgressTest`.
-
-- An `onDeliveryFailure` that always throws fails a busy sender once a second. A growing delay needs a count in the stored stream, which is a format change.
-- Twice the limit suffices if each message has one answer. Two actors that answer each message several times can still fill both outboxes, and deadlock.
-- A request that finds the outbox full still throws, as documented. `getUndeliveredCount` lets a handler refuse it instead.
+A request that finds the outbox full still throws, as documented. `getUndeliveredCount` lets a handler refuse it instead.
 
 **Test.** `OutboxProgressTest`. Two of its cases guard the delay that remains, and pass without the fix too.
 
@@ -24,3 +20,30 @@ Each such start repeats a failing message at its receiver. No format changes.
 
 **A regression, found by an independent, model-run test of the delayed `onStart`.** A due reminder ended the delay, so `onStart` threw again before any delivery; if `onStart` stopped, the reminder never fired.
 The reminders' timer now waits for the delayed start. The two `DueReminder` tests of `OutboxProgressTest` show it.
+
+## An `onDeliveryFailure` that always throws
+
+It failed a busy sender once a second, because the exception ends the activation that could count it. Before the callback runs for a restored message, `DeliveryBackoff` now encodes the state with one more attempt,
+and only an exception writes that version. The delay doubles from 1 s to a minute, for that message alone.
+
+The count is the epoch of a watermark, whose id derives from the stream and the sequence. A field in the stream would have been unreadable for 0.4.0, and the executor does not know the wire version.
+One count for the actor would have fitted the checkpoint's flags, but delayed the refunds of other streams.
+
+`backsOffFurtherWhileARefundKeepsThrowing` was the expected failure. **Cost:** one more encoding for each refusal of a restored message, and one write for each such exception.
+
+## A cycle of full outboxes
+
+Twice the limit suffices only if each message has one answer. Two actors that answered each with eight waited for each other for good.
+
+| Option | Result |
+|---|---|
+| No limit in a durable message's handler | Rejected on paper. Behind one failing receiver, each forwarder would fill its checkpoint, and encode all of it for each message |
+| Refuse durable messages before the handler while a stream is full | Rejected on paper. It delays the messages that send nothing, and the cycle stays |
+| Raise the limit only in a cycle | **Chosen** |
+
+A handler that fails on a full stream answers with a 64-bit Bloom filter of that stream's receiver, and of the filter that it last got from there. A sender that finds itself in the filter of its full stream is in a cycle,
+and that stream then takes 65,536 messages or half of a checkpoint. A false match only raises the limit. The filter follows the acknowledgement's last field, where 0.4.0 ignores it.
+
+Some limit must remain. Streams are ordered, so a cycle moves only if some actor stores all answers to the messages ahead, and handlers can make more of those than any store holds. Past it the messages are kept and logged, as for any receiver that throws.
+
+`answersEachMessageOfTwoFullOutboxesSeveralTimes` was the expected failure. `resolvesACycleOfFullOutboxes` has cycles of one to five actors, and `keepsTheLimitInAChainThatEndsAtAFailingReceiver` guards the limit.

@@ -12,7 +12,26 @@ and refuse as `UNAVAILABLE`, which frees the key too.
 
 **Test.** `DeferredOutputTest.keepsAKeyWhoseContinuationThrowsAfterAPayment`. The finder's reproduction, which expects the repeat to be handled, still fails.
 
-**Open.** That proof does not cover a step that certainly had no effect, as a second, model-run review showed. A continuation that throws after a lookup, or after an ask that was
-`Refused(NOT_FOUND)`, uses up the key too. `DeferredOutputTest` has an expected failure for each.
+## After steps without an effect
 
-Two HTTP bodies with one 31-bit hash share the outcome of a key. A longer hash changes the input's header and the stored key. `HttpApiTest` has the expected failure.
+That proof does not cover a lookup or a refused call, as a second, model-run review showed. The key was written before either left, and the exception then kept it.
+
+**Fix.** `KeyRollback` keeps the state from before a keyed call that has neither changed it nor answered. An exception saves that state, without the key, if every output since then was a lookup or a call that
+has been refused, and no callback has changed anything. The condition covers the whole actor, because any callback may act for the call (K22). So a busy actor's other replies keep the key, as the proof requires.
+Further unanswered keys join the same rollback.
+
+| Rejected | Why |
+|---|---|
+| Let a lookup leave before the key's write | A call's refusal is known only after it has left |
+| Remove the key from the last written state | A handler can change the value in place and persist it only in its continuation. The key's write has that change, so the repeat would apply it twice |
+
+**Tests.** The two `freesAKeyWhose` cases of `DeferredOutputTest` were the expected failures. `keepsAKeyAfterAPossibleEffect` and `takesBackAChangeInPlaceWithTheFreedKey` guard the condition.
+
+**Cost.** Each new key encodes the value once more, and one whose reply is deferred also the sessions. Such an exception waits for one write.
+
+## Two HTTP bodies with one hash
+
+A key recognized its HTTP body by 31 bits, so `t26109` and `t65200` shared an outcome. The gateway now sends the other 32 bits of that hash in `firstUnconfirmed`, which no release reads for a key,
+and the actor stores them where `askOnce` has its minimal hash. Release 0.4.0 ignores both, so no wire version is needed; a key that it has sent or last written is compared by 31 bits.
+
+Replacing the hash was rejected, because each repeat across the upgrade would have got 409. `HttpApiTest.refusesAnotherBodyWithTheSameHashForAKey` was the expected failure. It costs 4 bytes in the request, and 9 in the stored key.

@@ -53,7 +53,8 @@ public interface DurableContext<S, M, R> extends ActorContext<M, R> {
    *
    * @throws IllegalArgumentException if {@code target} is pinned
    * @throws IllegalStateException if 1,024 messages or 256 KiB for {@code target} are undelivered,
-   *     or twice that in the callback of a durable message or of its failure
+   *     or twice that in the callback of a durable message or of its failure. A cycle of full
+   *     outboxes raises that
    */
   <T> void tellDurably(ActorRef<T, ?> target, T message);
 

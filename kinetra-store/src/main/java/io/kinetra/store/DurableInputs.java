@@ -79,6 +79,21 @@ final class DurableInputs<M, R> implements NumberedInput.Host<M, R> {
   }
 
   @Override
+  public void beginKeyedCall() {
+    context.beginKeyedCall();
+  }
+
+  @Override
+  public void deferKeyedCall(long streamId) {
+    context.deferKeyedCall(streamId);
+  }
+
+  @Override
+  public long getBlockerMask() {
+    return context.getBlockerMask();
+  }
+
+  @Override
   public @Nullable InputWork swapWork(@Nullable InputWork work) {
     InputWork previous = context.inputWork;
     context.inputWork = work;

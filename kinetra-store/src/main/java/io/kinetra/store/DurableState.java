@@ -111,6 +111,10 @@ final class DurableState<S> {
         || getSessions().tryAdvanceEpoch(stamp, nowSeconds);
   }
 
+  InputSessions.@Nullable Watermark findWatermark(long streamId) {
+    return sessions == null ? null : sessions.findWatermark(streamId);
+  }
+
   void endClientSessions() {
     if (sessions != null) {
       sessions.endClientSessions();
@@ -235,7 +239,7 @@ final class DurableState<S> {
   }
 
   /** A writer of its own would grow to the value's length each time, and so double the garbage. */
-  private byte[] encodeInThreadBuffer() {
+  byte[] encodeInThreadBuffer() {
     WireWriter writer = THREAD_WRITERS.get().clear();
     codec.encode(value, writer);
     if (writer.getBuffer().length > MAX_BUFFER_LENGTH) {

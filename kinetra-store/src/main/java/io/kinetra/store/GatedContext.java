@@ -41,6 +41,9 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
   /** That of the running input. */
   @Nullable InputWork inputWork;
 
+  /** Set while an exception may free an idempotency key. */
+  @Nullable KeyRollback keyRollback;
+
   GatedContext(ActorContext<M, R> context) {
     this.context = context;
     gate = new OutputGate(context, this::beginChange);
@@ -124,7 +127,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
 
   @Override
   public final <T, U> void ask(ActorRef<T, U> target, T message, Consumer<Outcome<U>> callback) {
-    Consumer<Outcome<U>> bound = bindCallback(callback);
+    Consumer<Outcome<U>> bound = bindCall(callback);
     addOutput(
         target.kind().messageCodec(),
         message,
@@ -136,7 +139,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
   @Override
   public final <T, U> void ask(
       ActorRef<T, U> target, T message, Duration timeout, Consumer<Outcome<U>> callback) {
-    Consumer<Outcome<U>> bound = bindCallback(callback);
+    Consumer<Outcome<U>> bound = bindCall(callback);
     addOutput(
         target.kind().messageCodec(),
         message,
@@ -150,7 +153,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
       ActorRef<T, U> target, String idempotencyKey, T message, Consumer<Outcome<U>> callback) {
     StreamStamp unusedStamp =
         StreamStamp.forKey("", idempotencyKey); // It throws for an invalid key.
-    Consumer<Outcome<U>> bound = bindCallback(callback);
+    Consumer<Outcome<U>> bound = bindCall(callback);
     addOutput(
         target.kind().messageCodec(),
         message,
@@ -161,7 +164,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
 
   @Override
   public final <I, O> void runEffect(Effect<I, O> effect, I input, Consumer<Outcome<O>> callback) {
-    Consumer<Outcome<O>> bound = bindCallback(callback);
+    Consumer<Outcome<O>> bound = bindCall(callback);
     addOutput(
         effect.inputCodec(),
         input,
@@ -173,7 +176,7 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
   @Override
   public final void create(
       ActorRef<?, ?> target, Placement placement, Consumer<Outcome<Owner>> callback) {
-    Consumer<Outcome<Owner>> bound = bindCallback(callback);
+    Consumer<Outcome<Owner>> bound = bindCall(callback);
     Consumer<Placement> start = bindStart(value -> context.create(target, value, bound));
     gate.addOutput(() -> start.accept(placement), null, 0);
     gate.markCall();
@@ -184,6 +187,9 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
     Consumer<Outcome<Owner>> bound = bindCallback(callback);
     Consumer<ActorRef<?, ?>> start = bindStart(value -> context.lookup(value, bound));
     gate.addOutput(() -> start.accept(target), null, 0);
+    if (keyRollback != null) {
+      keyRollback.addLookup();
+    }
   }
 
   @Override
@@ -351,6 +357,20 @@ abstract class GatedContext<M, R> implements ActorContext<M, R>, CallbackBinder 
     return isStarting || StoreClaim.isInRestartableChain(context)
         ? value -> context.runAsStart(() -> start.accept(value))
         : start;
+  }
+
+  /** Like {@link #bindCallback}, for a call that has an effect unless it is refused. */
+  private <T> Consumer<Outcome<T>> bindCall(Consumer<Outcome<T>> callback) {
+    Consumer<Outcome<T>> bound = bindCallback(callback);
+    KeyRollback rollback = keyRollback;
+    if (rollback == null) {
+      return bound;
+    }
+    rollback.addCall();
+    return outcome -> {
+      rollback.handleOutcome(outcome);
+      bound.accept(outcome);
+    };
   }
 
   private <T> Consumer<T> bindCallback(Consumer<T> callback) {

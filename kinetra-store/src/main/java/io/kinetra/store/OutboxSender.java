@@ -48,11 +48,6 @@ final class OutboxSender {
   }
 
   private static final int MAX_PENDING_COUNT = 128;
-  private static final long MIN_BACKOFF_MILLIS = 10;
-  private static final long MAX_BACKOFF_MILLIS = 1_000;
-  private static final long MIN_FAILURE_BACKOFF_MILLIS = 500;
-  private static final long MAX_FAILURE_BACKOFF_MILLIS = 60_000;
-  private static final int FAILURES_BEFORE_REPORT = 3;
 
   /** A stream closes after one to two of these without a message. */
   private static final long SWEEP_INTERVAL_MILLIS = 1_000;
@@ -75,7 +70,9 @@ final class OutboxSender {
   private final StoreClaim claim;
   private final Host host;
   private final OutcomeBatcher outcomes;
+  private final DeliveryBackoff backoff;
   private long checkedVersion = -1;
+  private long blockerMask;
   private boolean isSweepArmed;
   private boolean isEnded;
   private boolean isReportingFailure;
@@ -108,6 +105,7 @@ final class OutboxSender {
     this.writer = writer;
     this.gate = gate;
     this.host = host;
+    backoff = new DeliveryBackoff(activation, state);
     outcomes = new OutcomeBatcher(this::runStep, step -> scheduleStep(0, step), this::countStreams);
     claim = context.getLocal(StoreClaim.class, StoreClaim::new);
   }
@@ -231,11 +229,18 @@ final class OutboxSender {
               target.kind().name(), target.getName(), activation.getRandom().nextLong());
       state.getOutbox().addStream(stream);
     }
-    stream.checkRoom(isInDurableMessage || isReportingFailure);
+    blockerMask = stream.getBlockerMask();
+    stream.checkRoom(isInDurableMessage || isReportingFailure, activation);
+    blockerMask = 0;
     MessageSchema schema = MessageSchema.of(target.kind().messageCodec(), message);
     stream.addMessage(
         schema.removeSuffix(payload), schema, persistChange(), Tracing.getTrace(activation));
     armSweep();
+  }
+
+  /** Returns that of the stream for which {@link #addMessage} has just thrown, or 0. */
+  long getBlockerMask() {
+    return blockerMask;
   }
 
   /** Sends what the writes since the last call have released. */
@@ -428,6 +433,7 @@ final class OutboxSender {
       case FAILED -> {
         stream.isWaiting = true;
         stream.failure = ack.outcome().getMessage();
+        stream.indirectBlockerMask = ack.blockerMask();
       }
       case REPEAT -> stream.isWaiting = true;
       case ENDED -> {
@@ -463,8 +469,9 @@ final class OutboxSender {
   private boolean tryDelayCallback(OutboxStream stream) {
     boolean isDelayed =
         areCallbacksDelayed && !stream.messages.isEmpty() && stream.messages.element().isRestored();
-    stream.isWaiting |= isDelayed;
     stream.isCallbackDelayed |= isDelayed;
+    isDelayed |= backoff.getCallbackDelayMillis(stream) > 0;
+    stream.isWaiting |= isDelayed;
     return isDelayed;
   }
 
@@ -486,6 +493,10 @@ final class OutboxSender {
    * write.
    */
   private void failFirstMessage(OutboxStream stream, InputOutcome outcome) {
+    // An earlier callback of this step has an output, and an exception takes it back too.
+    if (stream.messages.element().isRestored() && !gate.hasUnsealedOutput()) {
+      backoff.prepareCallback(stream, writer);
+    }
     OutboxStream.Message message = stream.removeFirstMessage();
     byte[] payload = message.getPayload();
     stream.isWaiting = true;
@@ -513,30 +524,7 @@ final class OutboxSender {
       delayedStreams.add(stream);
       return;
     }
-    long delayMillis;
-    if (stream.failure == null) {
-      delayMillis = computeBackoff(stream.retryCount++, MIN_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS);
-    } else {
-      delayMillis =
-          computeBackoff(
-              stream.failureCount++, MIN_FAILURE_BACKOFF_MILLIS, MAX_FAILURE_BACKOFF_MILLIS);
-      stream.retryCount = 0;
-      if (stream.failureCount >= FAILURES_BEFORE_REPORT && !stream.messages.isEmpty()) {
-        StoreClaim.reportFailure(
-            activation,
-            new IllegalStateException(
-                "target="
-                    + stream.target
-                    + " has failed a durable message "
-                    + stream.failureCount
-                    + " times, and "
-                    + stream.messages.size()
-                    + " are kept for it: "
-                    + stream.failure));
-      }
-      stream.failure = null;
-    }
-    scheduleStep(delayMillis, () -> startRound(stream));
+    scheduleStep(backoff.computeRoundDelayMillis(stream), () -> startRound(stream));
   }
 
   private void startRound(OutboxStream stream) {
@@ -546,10 +534,6 @@ final class OutboxSender {
     stream.unsentMessages.addAll(stream.messages);
     sendNext(stream);
     continueStop();
-  }
-
-  private static long computeBackoff(int attemptCount, long minMillis, long maxMillis) {
-    return Math.min(maxMillis, minMillis << Math.min(attemptCount, Integer.SIZE));
   }
 
   private void armSweep() {

@@ -2,7 +2,11 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.ActorRef;
+import io.kinetra.core.actor.Activation;
+import io.kinetra.core.actor.InputAck;
 import io.kinetra.core.actor.RawCodec;
+import io.kinetra.core.actor.StoreClaim;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireReader;
@@ -46,6 +50,7 @@ final class OutboxStream {
 
   private static final int MAX_MESSAGE_COUNT = 1_024;
   private static final int MAX_BYTE_COUNT = 256 << 10;
+  private static final int MAX_CYCLE_MESSAGE_COUNT = 65_536;
 
   /** A restored stream knows only the name of the receiver's kind, which is enough for routing. */
   final ActorRef<byte[], byte[]> target;
@@ -97,6 +102,9 @@ final class OutboxStream {
   /** Why the receiver has failed in this round. */
   @Nullable String failure;
 
+  /** That of the receiver's last failure, until this stream is empty; see {@link InputAck}. */
+  long indirectBlockerMask;
+
   OutboxStream(String kindName, String name, long id) {
     this.id = id;
     target =
@@ -126,13 +134,29 @@ final class OutboxStream {
     return first != null && (first.isRestored() || first.sequence() <= lastSentSequence);
   }
 
+  /** Returns a Bloom filter of the actors that must handle a message before this has room. */
+  long getBlockerMask() {
+    return computeMask(target.key()) | indirectBlockerMask;
+  }
+
+  private static long computeMask(ActorKey key) {
+    long hash = key.getHash();
+    return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
+  }
+
   /**
-   * A callback that consumes a durable message has twice the limits. Only it makes room in another
-   * outbox, so two full ones would otherwise wait for each other.
+   * A callback that consumes a durable message has twice the limits, because only it makes room in
+   * another outbox. If this stream waits for that room in turn, a limit is a deadlock, so only the
+   * cost and the size of {@code sender}'s checkpoint bound it.
    */
-  void checkRoom(boolean isConsumingMessage) {
-    long factor = isConsumingMessage ? 2 : 1;
-    if (messages.size() >= factor * MAX_MESSAGE_COUNT || byteCount >= factor * MAX_BYTE_COUNT) {
+  void checkRoom(boolean isConsumingMessage, Activation<?, ?> sender) {
+    long maxCount = (isConsumingMessage ? 2L : 1L) * MAX_MESSAGE_COUNT;
+    long maxBytes = (isConsumingMessage ? 2L : 1L) * MAX_BYTE_COUNT;
+    if (isConsumingMessage && (computeMask(sender.getKey()) & ~getBlockerMask()) == 0) {
+      maxCount = MAX_CYCLE_MESSAGE_COUNT;
+      maxBytes = Math.max(maxBytes, StoreClaim.getMaxWriteBytes(sender) / 2);
+    }
+    if (messages.size() >= maxCount || byteCount >= maxBytes) {
       throw new IllegalStateException(
           "target="
               + target
@@ -141,9 +165,9 @@ final class OutboxStream {
               + " undelivered messages of "
               + byteCount
               + " bytes; the limits are "
-              + factor * MAX_MESSAGE_COUNT
+              + maxCount
               + " and "
-              + factor * MAX_BYTE_COUNT);
+              + maxBytes);
     }
   }
 
@@ -159,6 +183,7 @@ final class OutboxStream {
   Message removeFirstMessage() {
     Message message = messages.remove();
     byteCount -= message.storedPayload().length;
+    indirectBlockerMask = messages.isEmpty() ? 0 : indirectBlockerMask;
     return message;
   }
 

@@ -125,6 +125,15 @@ final class OutputGate {
     return !outputs.isEmpty() && outputs.getLast().version == UNSEALED;
   }
 
+  int countUnsealedOutputs() {
+    int count = 0;
+    var iterator = outputs.descendingIterator();
+    while (iterator.hasNext() && iterator.next().version == UNSEALED) {
+      count++;
+    }
+    return count;
+  }
+
   boolean isEmpty() {
     return outputs.isEmpty();
   }

@@ -200,6 +200,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
         || claimChecks.isPending()
         || inputVersion > writer.getDurableVersion()
         || isDormant
+        || keyRollback != null
         || (state.hasOutbox() && !getOutboxSender().isQuiet())) {
       return null;
     }
@@ -258,7 +259,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
           } catch (ThreadAbandonedError nodeFailure) {
             throw nodeFailure;
           } catch (Throwable failure) {
-            if (writer.hasUnsavedCallback()) {
+            if (writer.hasUnsavedCallback() || keyRollback != null) {
               // The runtime gets the exception only later.
               reply.fail(FailureText.describe(failure));
             }
@@ -293,6 +294,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   }
 
   void handleStop(StopReason reason) {
+    keyRollback = null; // The stop callback's outputs are not counted.
     String cause = "the actor stopped as " + reason + " before its write was durable";
     gate.failReplies(cause);
     if (heldMessage != null) {
@@ -394,6 +396,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
       isStateSet = false;
       writer.keepCurrentVersion();
     }
+    updateKeyRollback();
     gate.sealOutputs(writer.getRequiredVersion());
     writer.flush();
     updateGates();
@@ -410,7 +413,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     } catch (ThreadAbandonedError nodeFailure) {
       throw nodeFailure;
     } catch (Throwable failure) {
-      writer.freeze();
+      freezeWriter();
       if (!writer.hasPendingVersion()) {
         throw failure;
       }

@@ -154,6 +154,7 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   @Override
   public void saveInBackground(Consumer<Optional<String>> callback) {
     beginChange();
+    keyRollback = null; // This saves changes in place, which have no version.
     Consumer<Optional<String>> bound = countAsPending(bindToInput(callback));
     writer.addBackgroundCallback(
         failure -> {
@@ -197,6 +198,43 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
       isPersistRequested = false;
       writer.requireCurrentVersion();
     }
+  }
+
+  /** Keeps the value from before a keyed call, unless an earlier one has kept it. */
+  void beginKeyedCall() {
+    if (keyRollback == null || !keyRollback.canAddKey(state.getVersion())) {
+      keyRollback = new KeyRollback(state.encodeInThreadBuffer());
+    }
+  }
+
+  void deferKeyedCall(long streamId) {
+    if (keyRollback != null) {
+      keyRollback.addKey(
+          streamId, new EncodedVersion(state.getVersion(), state.encode(), writer.findWakeUp()));
+    }
+  }
+
+  /** Must precede the sealing of each callback's outputs. */
+  void updateKeyRollback() {
+    if (keyRollback != null
+        && !keyRollback.completeCallback(state.getVersion(), gate.countUnsealedOutputs())) {
+      keyRollback = null;
+    }
+  }
+
+  /** Ends all writes but that of the completed callbacks, without the keys that had no effect. */
+  void freezeWriter() {
+    EncodedVersion freed =
+        keyRollback == null ? null : keyRollback.encodeWithoutKeys(state.getVersion() + 1);
+    keyRollback = null;
+    if (freed != null && freed.isWritable(session)) {
+      writer.setCompleted(freed);
+    }
+    writer.freeze();
+  }
+
+  long getBlockerMask() {
+    return outboxSender == null ? 0 : outboxSender.getBlockerMask();
   }
 
   void requireWakeUps(String methodName) {

@@ -189,7 +189,7 @@ final class StateWriter {
     }
   }
 
-  private void setCompleted(@Nullable EncodedVersion next) {
+  void setCompleted(@Nullable EncodedVersion next) {
     if (completed != null) {
       DurableState.recycle(completed.state());
     }
@@ -476,7 +476,7 @@ final class StateWriter {
   }
 
   /** Returns null if a write need not change the wake-up. */
-  private @Nullable WakeUp findWakeUp() {
+  @Nullable WakeUp findWakeUp() {
     // An unchanged wake-up is repeated, because a rollback of the store may have taken it back.
     boolean needsWakeUp =
         state.getWakeUpVersion() > durableVersion

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An output of a later callback waits for the key or the session that has caused it. */
 class DeferredOutputTest {
@@ -131,17 +130,11 @@ class DeferredOutputTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K27: an exception uses up the key, although the lookup had no effect",
-      withExceptions = AssertionError.class)
   void freesAKeyWhoseContinuationThrowsAfterALookup() {
     assertKeyIsFreed(/* isLookup= */ true);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K27: an exception uses up the key, although the ask had no effect",
-      withExceptions = AssertionError.class)
   void freesAKeyWhoseContinuationThrowsAfterARefusedAsk() {
     assertKeyIsFreed(/* isLookup= */ false);
   }
@@ -168,6 +161,79 @@ class DeferredOutputTest {
     }
 
     assertThat(askOnce(order)).isInstanceOf(Outcome.Ok.class);
+  }
+
+  /** Sends a keyed call that runs {@code handler}, and then a lookup whose callback throws. */
+  private Outcome<Long> repeatAfterException(ScriptedCluster.Script handler) {
+    long order =
+        actors.createMessage(
+            context -> {
+              if (attemptCount++ == 0) {
+                actors.takeReply();
+                handler.accept(context);
+                context.lookup(bank.getRef("bank"), this::failContinuation);
+              }
+            });
+    askOnce(order);
+    actors.runSeconds(3);
+    return askOnce(order);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takesBackAChangeInPlaceWithTheFreedKey(boolean isReplicated) {
+    start(isReplicated);
+    actors.ask("order", ScriptedCluster.CREDIT);
+
+    assertThat(repeatAfterException(context -> context.getState()[0] += 100))
+        .isInstanceOf(Outcome.Ok.class);
+    assertThat(actors.readBalance("order")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"persist", "reminder", "tell", "pendingAsk", "timer"})
+  void keepsAKeyAfterAPossibleEffect(String effect) {
+    start(false);
+
+    Outcome<Long> repeat =
+        repeatAfterException(
+            context -> {
+              switch (effect) {
+                case "persist" -> ScriptedCluster.CREDIT.accept(context);
+                case "reminder" -> context.setReminder("r", context.getWallTime().plusSeconds(99));
+                case "tell" -> context.tell(bank.getRef("bank"), 1L);
+                case "pendingAsk" -> context.ask(bank.getRef("bank"), 1L, unused -> {});
+                default -> context.schedule(0, () -> ScriptedCluster.CREDIT.accept(context));
+              }
+            });
+
+    assertThat(repeat).isInstanceOf(Outcome.Unknown.class);
+    assertThat(attemptCount).isOne();
+  }
+
+  @Test
+  void freesTheKeysOfConcurrentCalls() {
+    start(false);
+    long first = actors.createMessage(context -> deferFirstAttempts(context, Duration.ofHours(1)));
+    long second = actors.createMessage(context -> deferFirstAttempts(context, Duration.ZERO));
+    actors.cluster.execute(
+        0,
+        system -> {
+          system.askOnce(actors.kind.getRef("order"), "k", first);
+          system.askOnce(actors.kind.getRef("order"), "other", second);
+        });
+    actors.runSeconds(3);
+
+    assertThat(askOnce(first)).isInstanceOf(Outcome.Ok.class);
+    assertThat(attemptCount).isEqualTo(3);
+  }
+
+  private void deferFirstAttempts(DurableContext<long[], Long, Long> context, Duration delay) {
+    if (attemptCount++ < 2) {
+      actors.takeReply();
+      context.lookup(
+          bank.getRef("bank"), outcome -> context.schedule(delay, () -> failContinuation(outcome)));
+    }
   }
 
   private void failContinuation(Outcome<?> outcome) {

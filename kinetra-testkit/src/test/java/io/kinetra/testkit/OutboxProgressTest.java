@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed durable message is delivered or reported, whatever else its sender does. */
 class OutboxProgressTest {
@@ -164,9 +163,6 @@ class OutboxProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K25: no stored stream counts the failures of onDeliveryFailure",
-      withExceptions = AssertionError.class)
   void backsOffFurtherWhileARefundKeepsThrowing() {
     start(false);
     actors.deliveryFailureScript =
@@ -182,9 +178,6 @@ class OutboxProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K25: a handler throws at any limit, and only it makes room in the other outbox",
-      withExceptions = AssertionError.class)
   void answersEachMessageOfTwoFullOutboxesSeveralTimes() {
     start(false);
     actors.readBalance("ann");
@@ -195,6 +188,61 @@ class OutboxProgressTest {
     actors.runSeconds(20);
 
     assertThat(actors.readBalance("ann")).isEqualTo(8 * OUTBOX_LIMIT);
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}, actorCount={1}")
+  @CsvSource({"false, 1", "true, 2", "false, 3", "true, 3", "false, 5"})
+  void resolvesACycleOfFullOutboxes(boolean isReplicated, int actorCount) {
+    start(isReplicated);
+    for (int index = 0; index < actorCount; index++) {
+      actors.readBalance("a" + index);
+    }
+
+    for (int index = 0; index < actorCount; index++) {
+      Script answer = createSender("a" + (index + 2) % actorCount, CREDIT, 8);
+      actors.tell("a" + index, createSender("a" + (index + 1) % actorCount, answer, OUTBOX_LIMIT));
+    }
+    actors.runSeconds(60);
+
+    for (int index = 0; index < actorCount; index++) {
+      assertThat(actors.readBalance("a" + index)).isEqualTo(8 * OUTBOX_LIMIT);
+    }
+  }
+
+  @Test
+  void keepsTheLimitInAChainThatEndsAtAFailingReceiver() {
+    start(false);
+    Script forward = createSender("cy", createSender("ledger", THROW, 8), 8);
+
+    actors.tell("ann", createSender("bob", forward, OUTBOX_LIMIT));
+    actors.runSeconds(30);
+
+    for (String[] link : new String[][] {{"bob", "cy"}, {"cy", "ledger"}}) {
+      callbackCount = 0;
+      tellRepeatedly(
+          link[0],
+          context -> callbackCount = context.getUndeliveredCount(actors.kind.getRef(link[1])),
+          500,
+          2);
+      assertThat(callbackCount).isBetween(OUTBOX_LIMIT, 2 * OUTBOX_LIMIT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refundsOtherMessagesAndThenTheFailingOneAfterItsBackoff(boolean isReplicated) {
+    start(isReplicated);
+    actors.deliveryFailureScript = THROW;
+    actors.tell("shop", createSender("ann", createRefusal(), 1));
+    tellRepeatedly("shop", context -> {}, 100, 40);
+    actors.deliveryFailureScript = CREDIT;
+
+    actors.tell("shop", createSender("bob", createRefusal(), 1), THROW);
+    tellRepeatedly("shop", context -> {}, 100, 3);
+    assertThat(actors.readBalance("shop")).isOne();
+
+    actors.runSeconds(60);
+    assertThat(actors.readBalance("shop")).isEqualTo(2);
   }
 
   @Test

@@ -13,8 +13,10 @@ import java.util.List;
  * @param hostNanos a reading of the actor's clock from before the answer left
  * @param sessionId set for {@code OPENED}
  * @param outcome set for {@code DECIDED} and {@code FAILED}
+ * @param blockerMask if the handler of a durable message has failed on a full outbox, a Bloom filter
+ *     of the actors for which that waits, directly or not; or else 0. Release 0.4.0 ignores it
  */
-public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome outcome) {
+public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome outcome, long blockerMask) {
   /** Recordings store the index. */
   public enum Type {
     OPENED,
@@ -40,7 +42,8 @@ public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome o
         type,
         reader.readSignedVarLong(),
         type == Type.OPENED ? reader.readLong() : 0,
-        InputOutcome.read(reader));
+        InputOutcome.read(reader),
+ reader.getRemaining() > 0 ? reader.readLong() : 0);
   }
 
   /** Converts an unknown outcome, or a refusal by the actor. */
@@ -55,6 +58,7 @@ public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome o
         new WireWriter(32 + outcome.body().length)
             .writeByte(type.ordinal())
             .writeSignedVarLong(hostNanos);
-    return outcome.write(type == Type.OPENED ? writer.writeLong(sessionId) : writer).toByteArray();
+    outcome.write(type == Type.OPENED ? writer.writeLong(sessionId) : writer);
+    return (blockerMask == 0 ? writer : writer.writeLong(blockerMask)).toByteArray();
   }
 }

@@ -46,7 +46,8 @@ final class InputSession {
 
   /**
    * For a key of {@code askOnce}, the hash of its message's minimal form. It is 0 if that equals
-   * {@link #id}, or if release 0.4.0 has written the key.
+   * {@link #id}, or if release 0.4.0 has written the key. For a key with its caller's hash, it is
+   * the extension of that hash, or 0 if that is unknown.
    */
   long minimalHash;
 

@@ -27,7 +27,8 @@ public final class InputSessions implements ActorLocal, SessionTable {
   private static final int MAX_RETAINED_BYTES = 64 << 10;
   private static final long RETENTION_SECONDS = 600;
 
-  private record Watermark(int epoch, long expirySeconds) {}
+  /** The highest epoch of a stream. */
+  public record Watermark(int epoch, long expirySeconds) {}
 
   /** By stream id, the least recently used first. */
   private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
@@ -128,6 +129,18 @@ public final class InputSessions implements ActorLocal, SessionTable {
     if (keys != null) {
       keys.removeExpired(nowSeconds);
     }
+  }
+
+  public void removeKey(long streamId) {
+    getKeys().removeSession(streamId);
+  }
+
+  public @Nullable Watermark findWatermark(long streamId) {
+    return watermarks.get(streamId);
+  }
+
+  public void removeWatermark(long streamId) {
+    watermarks.remove(streamId);
   }
 
   /** Raises each watermark to that in {@code bytes}, a result of {@link #toBytes}. */

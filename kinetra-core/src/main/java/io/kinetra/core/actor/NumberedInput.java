@@ -52,6 +52,17 @@ public final class NumberedInput<M, R> implements Reply<R> {
     default void sendWhenStored(Runnable sender) {
       sendWhenSaved(sender, true);
     }
+
+    /** Precedes the first change for a keyed call that reaches the handler. */
+    default void beginKeyedCall() {}
+
+    /** Follows the handler of a keyed call that has neither changed the state nor answered. */
+    default void deferKeyedCall(long streamId) {}
+
+    /** See {@link InputAck#blockerMask}. */
+    default long getBlockerMask() {
+      return 0;
+    }
   }
 
   /** The sessions of an actor that is not durable end with its state, so nothing waits. */
@@ -268,7 +279,7 @@ public final class NumberedInput<M, R> implements Reply<R> {
       sendWhenSaved(
           InputAck.Type.DECIDED,
           InputOutcome.createUnknown("a message with other bytes has used this idempotency key"));
-    } else if (callersHash != 0 && session.id != messageHash) {
+    } else if (callersHash != 0 && !matchCallersHash(session, messageHash)) {
       refuseTransmission(Refusal.ALREADY_EXISTS, "another message has used this idempotency key");
     } else if (session.lastSequence == 0) {
       applyInput(session);
@@ -287,6 +298,16 @@ public final class NumberedInput<M, R> implements Reply<R> {
       session.minimalHash = minimalHash == plainHash ? 0 : minimalHash;
     }
     return minimalHash == (session.minimalHash == 0 ? session.id : session.minimalHash);
+  }
+
+  /** Like {@link #matchMessage}. A gateway or host of release 0.4.0 omits the extension. */
+  private boolean matchCallersHash(InputSession session, long callersHash) {
+    long extension = header.getHashExtension();
+    if (session.lastSequence == 0) {
+      session.minimalHash = extension;
+    }
+    return session.id == callersHash
+        && (extension == 0 || session.minimalHash == 0 || session.minimalHash == extension);
   }
 
   private long computeHash(CanonicalBytes.Form form) {
@@ -332,6 +353,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
       // This is no outcome, because a later release may decode it.
       refuseTransmission(Refusal.MALFORMED, describeCodecFailure());
       return;
+    }
+    if (header.origin() == InputHeader.Origin.KEY) {
+      host.beginKeyedCall();
     }
     host.markChanged();
     session.lastSequence++;
@@ -422,6 +446,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
     InputWork outer = host.swapWork(header.origin() == InputHeader.Origin.KEY ? null : work);
     try {
       hasEffect = host.runHandler(message, this);
+      if (header.origin() == InputHeader.Origin.KEY && !hasEffect && !isAnswered) {
+        host.deferKeyedCall(streamId);
+      }
       boolean hasOutput = host.holdOutputs();
       if (hasOutput && isFromActor()) {
         host.requireStore();
@@ -466,7 +493,9 @@ public final class NumberedInput<M, R> implements Reply<R> {
   }
 
   private void sendAck(InputAck.Type type, long sessionId, InputOutcome sent) {
-    channel.sendEncoded(new InputAck(type, activation.getNanoTime(), sessionId, sent).encode());
+    long blockerMask = type == InputAck.Type.FAILED && isFromActor() ? host.getBlockerMask() : 0;
+    channel.sendEncoded(
+        new InputAck(type, activation.getNanoTime(), sessionId, sent, blockerMask).encode());
   }
 
   private void setOutcome(InputOutcome answer) {

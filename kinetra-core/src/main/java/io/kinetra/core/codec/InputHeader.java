@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param sessionId for {@code OPEN}, which has no session yet, a hash of the caller. A durable
  *     sender has the Unix second of its restored outbox in the upper half, or else 0
  * @param sequence for {@code OPEN}, that of the first input
- * @param firstUnconfirmed the lowest sequence whose outcome the sender may ask for again
+ * @param firstUnconfirmed the lowest sequence whose outcome the sender may ask for again. A key has
+ *     none, and uses it for {@link #getHashExtension}
  * @param isProbe whether the sender has the outcomes of all earlier inputs, and sends no later one
  *     until it has this one's
  * @param expiry null if the input never expires
@@ -80,6 +81,11 @@ public record InputHeader(
         isProbe,
         expiry,
         Origin.CLIENT);
+  }
+
+  /** For a key, returns 1 plus the upper half of its message's hash, or 0 if the sender has none. */
+  public long getHashExtension() {
+    return sequence - firstUnconfirmed;
   }
 
   static InputHeader read(WireReader reader) {

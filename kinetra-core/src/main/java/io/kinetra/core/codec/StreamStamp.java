@@ -69,9 +69,9 @@ public record StreamStamp(
 
   /**
    * {@code messageHash} tells a repeat from another message with the key; if it is 0, the encoded
-   * message does.
+   * message does. Otherwise its lower half must not be 0, and is all that release 0.4.0 compares.
    */
-  public static StreamStamp forKey(String callerId, String key, int messageHash) {
+  public static StreamStamp forKey(String callerId, String key, long messageHash) {
     if (key.isEmpty() || key.length() > MAX_KEY_LENGTH || Wtf8.findUnpairedSurrogate(key, 0) >= 0) {
       throw new IllegalArgumentException(
           "the idempotency key of length="
@@ -85,9 +85,9 @@ public record StreamStamp(
         computeStreamId(callerId, key),
         new InputHeader(
             InputHeader.Type.INPUT,
-            (long) messageHash << Integer.SIZE | Integer.toUnsignedLong(callerHash),
+            messageHash << Integer.SIZE | Integer.toUnsignedLong(callerHash),
             1,
-            1,
+            messageHash == 0 ? 1 : -(messageHash >>> Integer.SIZE),
             true,
             true,
             null,
