@@ -7,7 +7,7 @@ cluster: {nodes: 10, machines: 2, non_hosts: [1, "3-5", 7, 9]}
 expect: [outage, overload]
 faults:
   - {at: 1s, type: crash, nodes: [0], restart_after: 3s, disk: empty}
-  - {at: 10s, type: wire, nodes: [9], max_version: 4}
+  - {at: 10s, type: wire, nodes: [9], max_version: 6}
   - {at: 11s, type: crash, nodes: ["0-4"], restart_after: 400ms, disk: stale}
   - {at: 12s, type: crash, nodes: [5], restart_after: 1s, disk: stale}
   - {at: 18s, type: leave, nodes: [6, 9], restart_after: 200ms, force: true}

@@ -9,4 +9,4 @@ expect: [outage, overload]
 faults:
   - {at: 10s, type: leave, nodes: [0], force: true}
   - {at: 12648ms, type: leave, nodes: {random: 1}}
-  - {at: 23s, type: wire, nodes: [2], max_version: 4}
+  - {at: 23s, type: wire, nodes: [2], max_version: 6}

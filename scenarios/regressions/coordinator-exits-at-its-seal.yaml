@@ -14,12 +14,12 @@ faults:
   - {at: 8877ms, type: pause, nodes: [2], length: 9906ms}
   - {at: 8969ms, type: crash, nodes: [2], restart_after: 19255ms}
   - {at: 9063ms, for: 5660ms, type: partition, groups: [[2], [1]]}
-  - {at: 9856ms, type: wire, nodes: [0], max_version: 6}
+  - {at: 9856ms, type: wire, nodes: [0], max_version: 7}
   - {at: 9856ms, type: leave, nodes: [0], restart_after: 496ms, force: true}
-  - {at: 14055ms, type: wire, nodes: [0], max_version: 4}
+  - {at: 14055ms, type: wire, nodes: [0], max_version: 6}
   - {at: 14055ms, type: leave, nodes: [0], restart_after: 185ms, force: true}
-  - {at: 16510ms, type: wire, nodes: all, max_version: 6}
-  - {at: 16510ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 6}
+  - {at: 16510ms, type: wire, nodes: all, max_version: 7}
+  - {at: 16510ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 7}
   - {at: 16510ms, type: leave, nodes: [0], restart_after: 771ms, force: true}
   - {at: 17281ms, for: 24866ms, type: slow, nodes: [0], factor: 53}
   - {at: 18499ms, type: pause, nodes: [3], length: 7439ms}

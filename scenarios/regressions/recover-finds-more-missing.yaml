@@ -9,12 +9,12 @@ expect: [outage, overload]
 faults:
   - {at: 5399ms, for: 21867ms, every: 701ms, type: crash, nodes: {random: 1}, restart_after: 1202ms, disk: stale}
   - {at: 6299ms, for: 68ms, type: loss, from: [1], to: [0, 3], rate: 0.71}
-  - {at: 11590ms, type: wire, nodes: [0], max_version: 6}
+  - {at: 11590ms, type: wire, nodes: [0], max_version: 7}
   - {at: 11590ms, type: leave, nodes: [0], restart_after: 330ms, force: true}
-  - {at: 13569ms, type: wire, nodes: [0], max_version: 4}
+  - {at: 13569ms, type: wire, nodes: [0], max_version: 6}
   - {at: 13569ms, type: leave, nodes: [0], restart_after: 630ms, force: true}
-  - {at: 16710ms, type: wire, nodes: all, max_version: 6}
-  - {at: 16710ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 6}
+  - {at: 16710ms, type: wire, nodes: all, max_version: 7}
+  - {at: 16710ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 7}
   - {at: 16710ms, type: leave, nodes: [2], restart_after: 381ms, force: true}
   - {at: 17502ms, for: 5007ms, type: loss, rate: 0.31}
   - {at: 18280ms, type: crash, nodes: [3], restart_after: 5759ms, disk: stale}

@@ -10,12 +10,12 @@ workload: {actors: 317, rate: 0.5, lookup_rate: 0.5, local_share: 1}
 expect: [outage, overload]
 faults:
   - {at: 16289ms, type: delay, latency: 200ms, jitter: 16ms}
-  - {at: 19668ms, type: wire, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], max_version: 5}
+  - {at: 19668ms, type: wire, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], max_version: 7}
   - {at: 19668ms, type: leave, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], restart_after: 224ms}
-  - {at: 22657ms, type: wire, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], max_version: 4}
+  - {at: 22657ms, type: wire, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], max_version: 6}
   - {at: 22657ms, type: leave, nodes: [3, "5-6", 8, 11, 15, "17-18", 20, "22-23", "25-27"], restart_after: 880ms}
-  - {at: 25653ms, type: wire, nodes: all, max_version: 5}
-  - {at: 25653ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 5}
+  - {at: 25653ms, type: wire, nodes: all, max_version: 7}
+  - {at: 25653ms, for: 12s, every: 1s, type: wire, nodes: {random: 1}, activate: 7}
   - {at: 25653ms, type: leave, nodes: ["6-7", 10, 14, 16, 23, 26], restart_after: 537ms}
   - {at: 26190ms, for: 24920ms, type: slow, nodes: ["6-7", 10, 14, 16, 23, 26], factor: 10}
   - {at: 26270ms, for: 1164ms, type: corrupt, to: ["0-1", 3, "5-7", "9-14", "16-18", "20-27"], rate: 0.03}

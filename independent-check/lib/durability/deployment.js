@@ -15,7 +15,7 @@ export const listNames = (nodes) => nodes.map((node) => `node-${node}`);
 
 export class Deployment {
   version = 1;
-  /** False sets `wire.max_version` to 4; all other settings but `gateway.development_mode` are the defaults. */
+  /** False sets `wire.max_version` to 6; all other settings but `gateway.development_mode` are the defaults. */
   hasNextWireVersion = true;
   applicationJar = APPLICATION_JAR;
   #directory;
@@ -158,7 +158,7 @@ export class Deployment {
       app: this.applicationJar,
       "gateway.bind": this.getGateway(node),
       "config.gateway.development_mode": true,
-      ...(!this.hasNextWireVersion && { "config.wire.max_version": 4 }),
+      ...(!this.hasNextWireVersion && { "config.wire.max_version": 6 }),
     };
     const variables = { KINETRA_STORE_URL: this.storeUrl, CHECK_VERSION: `${this.version}` };
     this.processes.startNode(

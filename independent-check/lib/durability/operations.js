@@ -72,7 +72,7 @@ export const OPERATIONS = {
       { KINETRA_STORE_URL: postgres.url.replace("/postgres?", "/other?") },
     );
     deployment.startNode(8, {}, { CHECK_VERSION: "3" });
-    deployment.startNode(9, { "config.wire.max_version": 4 });
+    deployment.startNode(9, { "config.wire.max_version": 6 });
     const readyNodes = new Set();
     for (const endMs = getNowMs() + FAILOVER_MS; getNowMs() < endMs; await sleep(100)) {
       for (const node of outsiders) {

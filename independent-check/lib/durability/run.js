@@ -19,7 +19,7 @@ export class DurabilityRun extends PhasedRun {
   /**
    * @param {string} directory
    * @param {number} basePort
-   * @param {boolean} startsWithOldWire whether the phases before `cluster restart` use wire version 4
+   * @param {boolean} startsWithOldWire whether the phases before `cluster restart` use wire version 6
    */
   constructor(directory, basePort, startsWithOldWire) {
     super(directory, basePort);

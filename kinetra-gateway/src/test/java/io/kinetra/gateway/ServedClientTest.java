@@ -5,12 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.node.EmbeddedCluster;
-import io.kinetra.protocol.ClientFrame;
-import io.kinetra.protocol.GatewayFrame;
-import io.kinetra.protocol.Status;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,7 +18,7 @@ class ServedClientTest {
       Pattern.compile("(?<=from \"\\./)[\\w-]+\\.js(?=\";)");
 
   @ParameterizedTest
-  @CsvSource({"4, v1/websocket", "6, v2/websocket"})
+  @CsvSource({"6, v2/websocket", "7, v2/websocket"})
   void servesTheClientOfTheWireVersion(String wireVersion, String endpoint) throws Exception {
     Config config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, wireVersion);
     try (EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication())) {
@@ -31,25 +27,6 @@ class ServedClientTest {
               cluster.startAll(builder -> builder.config(config)).get(0), Gateway.builder());
 
       assertThat(fetchWithImports(gateway, "index.js")).contains('"' + endpoint + '"');
-    }
-  }
-
-  /** A host of the previous release could not keep the inputs' order. */
-  @Test
-  void refusesNumberedInputsUnderThePreviousWireVersion() throws Exception {
-    Config config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
-    try (EmbeddedCluster cluster = new EmbeddedCluster(1, new TestApplication())) {
-      TestGateway gateway =
-          new TestGateway(
-              cluster.startAll(builder -> builder.config(config)).get(0), Gateway.builder());
-      gateway.createRoom("a");
-      TestBinarySocket socket = TestBinarySocket.open(gateway, "ann", 0);
-
-      socket.send(new ClientFrame.Begin(1, "room/a", new byte[0], 1, 1));
-
-      assertThat(socket.takeFrame(GatewayFrame.Closed.class).status())
-          .isEqualTo(Status.UNAVAILABLE);
-      socket.abort();
     }
   }
 

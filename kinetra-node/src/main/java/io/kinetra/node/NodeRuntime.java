@@ -6,7 +6,6 @@ import io.kinetra.api.NodeEnvironment;
 import io.kinetra.api.Service;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.CoreCatalogs;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.recovery.Blocker;
 import io.kinetra.core.control.recovery.MissingMembers;
@@ -133,7 +132,6 @@ final class NodeRuntime {
             ? null
             : resources.register(new DataDirectory(builder.dataDirectory));
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
-    checkWireVersion(StoredState.decode(hint), coreCount);
     services = catalogs.stream().flatMap(part -> part.getServices().stream()).distinct().toList();
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);
     storeMonitor = catalog.fencedStores.needsMonitor() ? new OwnStoreMonitor(storeIds) : null;
@@ -164,17 +162,6 @@ final class NodeRuntime {
     firstCore = cores.get(0);
     // Effects that the last actors started, such as a final checkpoint, get time to finish.
     resources.registerExecutor(effectExecutor, 5);
-  }
-
-  private static void checkWireVersion(StoredState stored, int coreCount) {
-    if (coreCount > 1 && stored.viewNumber() > 0 && stored.wireVersion() < WireVersions.V6) {
-      throw new IllegalArgumentException(
-          "node.cores="
-              + coreCount
-              + " needs wire version 6, but this node last ran with version "
-              + stored.wireVersion()
-              + "; start it with node.cores=1, run `kinetra cluster upgrade`, and then restart it");
-    }
   }
 
   /** While the queue is full, a dead letter of another core is only counted. */

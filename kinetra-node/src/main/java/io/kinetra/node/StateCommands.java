@@ -3,7 +3,6 @@ package io.kinetra.node;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.StateScan;
 import io.kinetra.core.codec.DiscardDecision;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.admin.AdminHandler;
@@ -91,9 +90,6 @@ public final class StateCommands {
 
   private void recordDecision() throws IOException, InterruptedException {
     ClusterState state = stateSource.get();
-    if (state.view().getWireVersion() < WireVersions.V6) {
-      throw new IOException("it needs wire version 6; run `kinetra cluster upgrade` first");
-    }
     commandSink.accept(new ControlCommand.DiscardNewComponents());
     long startNanos = System.nanoTime();
     while (stateSource.get().view().getDiscardViewNumber() <= state.view().getNumber()) {

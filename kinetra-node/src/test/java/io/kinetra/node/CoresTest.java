@@ -19,14 +19,11 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.Reply;
 import io.kinetra.core.actor.CoreCatalogs;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.hosting.ExecutorConfig;
 import io.kinetra.core.data.hosting.KindStatus;
 import io.kinetra.core.data.placement.PlacementConfig;
 import io.kinetra.core.data.routing.DeadLetterCount;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.View;
 import java.lang.reflect.Method;
 import java.nio.charset.StandardCharsets;
@@ -408,37 +405,6 @@ class CoresTest {
       assertThat(listGenerations(node).get(0)).isEqualTo(generations.get(0));
       assertThat(listGenerations(node).get(1)).isGreaterThan(generations.get(1));
       node.forceDrain().get();
-    }
-  }
-
-  @Test
-  void refusesSeveralCoresUntilTheClusterIsUpgraded(@TempDir Path directory) throws Exception {
-    Config oldConfig = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
-    try (EmbeddedCluster cluster = new EmbeddedCluster(2, CORE_COUNT, builder -> {})) {
-      List<String> seeds = List.of(cluster.getAddress(0));
-      KinetraNode old =
-          cluster.startNode(
-              0, builder -> builder.seeds(seeds).dataDirectory(directory).config(oldConfig));
-      old.initialize();
-      waitUntil(old::isReady);
-
-      KinetraNode joiner = cluster.startNode(1, builder -> builder.seeds(seeds).config(CONFIG));
-      waitUntil(() -> joiner.getStatus().isIncompatible());
-      assertThat(joiner.getStatus().blocker()).contains("node.cores", "kinetra cluster upgrade");
-      assertThat(old.getStatus().members()).hasSize(1);
-
-      old.abort();
-      assertThatThrownBy(
-              () ->
-                  cluster.startNode(
-                      0, builder -> builder.seeds(seeds).dataDirectory(directory).config(CONFIG)))
-          .hasMessageContainingAll("node.cores=3", "kinetra cluster upgrade");
-
-      KinetraNode restarted =
-          cluster.startNode(0, builder -> builder.seeds(seeds).dataDirectory(directory));
-      waitUntil(restarted::isReady);
-      restarted.runtime.submitCommand(new ControlCommand.RaiseWireVersion(WireVersions.V6));
-      waitUntil(joiner::isReady);
     }
   }
 

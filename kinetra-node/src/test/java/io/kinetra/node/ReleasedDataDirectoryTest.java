@@ -8,15 +8,12 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewHistory;
-import io.kinetra.node.admin.AdminClient;
-import io.kinetra.node.security.KeyRing;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.storage.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,7 +69,7 @@ class ReleasedDataDirectoryTest {
     assertThat(state.members())
         .singleElement()
         .matches(member -> member.memberId() == state.memberId());
-    assertThat(directory.resolve("version")).hasContent("2");
+    assertThat(directory.resolve("version")).hasContent("3");
   }
 
   @Test
@@ -133,17 +130,18 @@ class ReleasedDataDirectoryTest {
   }
 
   @Test
-  void writesTheBytesOfRelease030UntilTheUpgrade() throws IOException {
-    byte[] file = Files.readAllBytes(FULL_STOP_FIXTURES.resolve("node-1/hint"));
-    byte[] expected = Arrays.copyOfRange(file, Integer.BYTES, file.length);
-    expected[expected.length - 1] = 0; // The view in which the process began to stop.
+  void keepsAHintOfRelease030WhenItIsWrittenInFormat3() throws IOException {
+    StoredState state = DataDirectory.readState(FULL_STOP_FIXTURES.resolve("node-1"));
 
-    assertThat(DataDirectory.readState(FULL_STOP_FIXTURES.resolve("node-1")).encode())
-        .isEqualTo(expected);
+    byte[] bytes = state.encode();
+
+    assertThat(bytes[0]).isEqualTo((byte) 3);
+    assertThat(state.members()).hasSize(3);
+    assertThat(StoredState.decode(bytes)).usingRecursiveComparison().isEqualTo(state);
   }
 
   @Test
-  void continuesAFullStopOfRelease030AndRaisesTheFormatWithTheUpgrade() throws Exception {
+  void continuesAFullStopOfRelease030WithWireVersion6() throws Exception {
     FileTrees.copy(FULL_STOP_FIXTURES, directory.resolve("copy"));
     Path versionFile = directory.resolve("copy/node-0/version");
     try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> {})) {
@@ -153,9 +151,6 @@ class ReleasedDataDirectoryTest {
         nodes.add(cluster.startNode(index, builder -> builder.dataDirectory(dataDirectory)));
       }
       waitUntil(() -> nodes.stream().allMatch(KinetraNode::isReady));
-      assertThat(versionFile).hasContent("2");
-
-      new AdminClient(KeyRing.LOOPBACK).call(nodes.get(0).getAddress(), AdminCommands.UPGRADE, "6");
       waitUntil(() -> DataDirectory.readState(versionFile.getParent()).wireVersion() == 6);
     }
     assertThat(versionFile).hasContent("3");

@@ -58,7 +58,7 @@ public record Scenario(
         !config.getOverrides().containsKey(ControlConfig.MAX_WIRE_VERSION.name())
             && faults.stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Wire);
     return isUpgrade
-        ? config.with(ControlConfig.MAX_WIRE_VERSION, Integer.toString(WireVersions.OLDEST))
+        ? config.with(ControlConfig.MAX_WIRE_VERSION, Integer.toString(WireVersions.OLDEST_ACTIVE))
         : config;
   }
 

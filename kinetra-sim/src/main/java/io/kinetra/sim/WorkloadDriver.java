@@ -143,10 +143,7 @@ final class WorkloadDriver implements NodeSoftware {
             alarmChecker,
             process::spendCpu);
     if (inputClients != null) {
-      workload.addInputs(
-          inputClients,
-          process.getNode()::getNowNanos,
-          () -> process.getClusterState().view().getWireVersion());
+      workload.addInputs(inputClients, process.getNode()::getNowNanos);
       process.getDataTrace().addListener(inputClients.getActivationListener());
     }
     workload.addTransfers(transferChecker, process.getNode()::getNowNanos);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,14 +33,5 @@ class NonHostScenarioTest {
     assertThat(report.membership().evictionCount()).isEqualTo(4);
     assertThat(report.coverage().quorumShare()).isEqualTo(1);
     assertThat(report.coverage().settledCallCount()).isPositive();
-  }
-
-  @Test
-  void countsEveryMemberBeforeWireVersion6() {
-    Report report = runScenario(4, "type: crash, nodes: ['0-3']");
-
-    assertThat(report.violations()).isEmpty();
-    assertThat(report.membership().evictionCount()).isZero();
-    assertThat(report.coverage().quorumShare()).isLessThan(0.1);
   }
 }

@@ -34,6 +34,6 @@ class WireUpgradeScenarioTest {
     assertThat(report.violations()).isEmpty();
     assertThat(report.membership().evictionCount()).isZero();
     assertThat(report.requests().unknown()).isZero();
-    assertThat(activeVersion).hasValue(6);
+    assertThat(activeVersion).hasValue(7);
   }
 }

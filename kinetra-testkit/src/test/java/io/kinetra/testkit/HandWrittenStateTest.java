@@ -236,7 +236,7 @@ class HandWrittenStateTest {
 
   /** The other release still has the sender's class, so only its handler shows the conflict. */
   @ParameterizedTest
-  @CsvSource({"OPAQUE, 4", "OPAQUE, 6", "UNTYPED, 4", "UNTYPED, 6"})
+  @CsvSource({"OPAQUE, 6", "OPAQUE, 7", "UNTYPED, 6", "UNTYPED, 7"})
   void holdsBytesThatAHandlerIsAboutToMisread(Encoding encoding, String wireVersion) {
     maxWireVersion = wireVersion;
     ActorKind<String, String> kind = createKind(Wallet.class, encoding);

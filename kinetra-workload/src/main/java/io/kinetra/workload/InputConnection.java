@@ -53,7 +53,7 @@ final class InputConnection implements InputSender.Listener {
   /** Returns false once the gateway has closed this connection. */
   boolean runTick() {
     long nowNanos = load.getTrueNanos();
-    if (!load.canServe(system)
+    if (!system.isReady()
         || (epoch != client.epoch && nowNanos - lastReadNanos > IDLE_TIMEOUT_NANOS)) {
       close();
       return false;

@@ -2,14 +2,12 @@ package io.kinetra.workload;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Refusal;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.InputSpec;
 import io.kinetra.trace.WorkloadNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -30,18 +28,11 @@ final class InputLoad {
 
   private final List<InputClient> clients;
   private final LongSupplier trueClock;
-  private final IntSupplier wireVersion;
   private final LocalChecks checks;
   private final List<InputConnection> connections = new ArrayList<>();
 
-  InputLoad(
-      InputClients shared,
-      LongSupplier trueClock,
-      IntSupplier wireVersion,
-      LocalChecks checks,
-      SeededRandom random) {
+  InputLoad(InputClients shared, LongSupplier trueClock, LocalChecks checks, SeededRandom random) {
     this.trueClock = trueClock;
-    this.wireVersion = wireVersion;
     this.checks = checks;
     this.random = random;
     clients = shared.clients;
@@ -53,11 +44,6 @@ final class InputLoad {
 
   InputClient getClient(int index) {
     return clients.get(index);
-  }
-
-  /** As a gateway, it takes no inputs before {@code cluster upgrade}. */
-  boolean canServe(ActorSystem system) {
-    return system.isReady() && wireVersion.getAsInt() >= WireVersions.V6;
   }
 
   long getTrueNanos() {
@@ -96,7 +82,7 @@ final class InputLoad {
       return;
     }
     for (InputClient client : clients) {
-      if (canServe(system) && tryAdopt(client.lastHeardNanos)) {
+      if (system.isReady() && tryAdopt(client.lastHeardNanos)) {
         connections.add(new InputConnection(this, system, client));
       }
     }

@@ -16,7 +16,6 @@ import io.kinetra.trace.WorkloadNames;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -126,8 +125,8 @@ public final class Workload implements Application {
    * Lets the {@code clients} of a simulation connect to this process; {@code trueClock} is the
    * simulation's own.
    */
-  public void addInputs(InputClients clients, LongSupplier trueClock, IntSupplier wireVersion) {
-    inputs = new InputLoad(clients, trueClock, wireVersion, checks, createRandom(Stream.INPUTS));
+  public void addInputs(InputClients clients, LongSupplier trueClock) {
+    inputs = new InputLoad(clients, trueClock, checks, createRandom(Stream.INPUTS));
   }
 
   /**

@@ -2,7 +2,6 @@ package io.kinetra.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.kinetra.cli.support.ExitStatus;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
@@ -53,10 +52,6 @@ final class MaxPauseCommand implements Callable<Integer> {
     target.requireConfiguredName(contact.status());
     if (!ClusterClient.isLeased(contact.status())) {
       throw new IOException("the cluster is not serving; see `kinetra cluster status`");
-    }
-    if (contact.status().path("wire_version").asInt() < WireVersions.V6) {
-      throw new IOException(
-          "cluster.max_pause needs wire version 6; run `kinetra cluster upgrade`");
     }
     for (int attempt = 1; !trySetMaxPause(client, contact.address(), millis); attempt++) {
       if (attempt == MAX_ATTEMPT_COUNT) {

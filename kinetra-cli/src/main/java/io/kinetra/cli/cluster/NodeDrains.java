@@ -7,7 +7,6 @@ import java.io.IOException;
 
 /** The drain of one node, as {@code cluster drain} and {@code cluster restart} command it. */
 final class NodeDrains {
-  /** A node of 0.3.0 lacks this field of the status, and forces every drain. */
   private static final String FAILURE_FIELD = "drain_failure";
 
   private NodeDrains() {}
@@ -16,17 +15,9 @@ final class NodeDrains {
   static void drainNode(
       ClusterClient client, NodeAddress address, boolean isForced, String reservationId)
       throws IOException {
-    boolean usesForceCommand = false;
-    if (isForced) {
-      JsonNode status = client.queryNode(address, AdminCommands.WITHOUT_MEMBERS);
-      usesForceCommand = status.has(FAILURE_FIELD) || !ClusterClient.isReachable(status);
-    }
     client
         .admin()
-        .call(
-            address,
-            usesForceCommand ? AdminCommands.FORCE_DRAIN : AdminCommands.DRAIN,
-            reservationId);
+        .call(address, isForced ? AdminCommands.FORCE_DRAIN : AdminCommands.DRAIN, reservationId);
   }
 
   /** Returns whether the latest drain of the node with {@code status} has left it running. */

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Rolls real nodes to wire version 6, back, and forward again, while a client counts on each name.
+ * Rolls real nodes to wire version 7, back, and forward again, while a client counts on each name.
  */
 @Timeout(180)
 class UpgradeCommandTest {
@@ -91,31 +91,31 @@ class UpgradeCommandTest {
   @Test
   void losesNoStateAndNoRequestInARollbackAndAnUpgrade() throws Exception {
     try (EmbeddedCluster cluster = new EmbeddedCluster(3, builder -> builder.addKind(COUNTER))) {
-      List<KinetraNode> nodes = new ArrayList<>(cluster.startAll(builder -> useBuild(builder, 4)));
+      List<KinetraNode> nodes = new ArrayList<>(cluster.startAll(builder -> useBuild(builder, 6)));
       String target = "--seeds=" + cluster.getAddress(0);
-      roll(cluster, nodes, 6, 0);
+      roll(cluster, nodes, 7, 0);
       KinetraNode client = nodes.get(0);
       AtomicBoolean isStopped = new AtomicBoolean();
       CompletableFuture<Integer> load =
           CompletableFuture.supplyAsync(() -> countUntilStopped(client, isStopped));
       try {
-        roll(cluster, nodes, 6, 1, 2);
-        roll(cluster, nodes, 4, 2, 1);
+        roll(cluster, nodes, 7, 1, 2);
+        roll(cluster, nodes, 6, 2, 1);
         assertThat(runCommand(ExitStatus.FAILURE, "cluster", "upgrade", target))
-            .contains(cluster.getAddress(1), cluster.getAddress(2), "wire version 6");
-        roll(cluster, nodes, 6, 1, 2);
+            .contains(cluster.getAddress(1), cluster.getAddress(2), "wire version 7");
+        roll(cluster, nodes, 7, 1, 2);
         assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", target))
-            .contains("4-6", "Active wire version: 4");
+            .contains("6-7", "Active wire version: 6");
         assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "upgrade", target))
-            .contains("Wire version 6 is active");
-        roll(cluster, nodes, 6, 1);
+            .contains("Wire version 7 is active");
+        roll(cluster, nodes, 7, 1);
       } finally {
         isStopped.set(true);
       }
       assertThat(load.join()).isGreaterThan(10);
 
       nodes.get(2).drain().join();
-      KinetraNode oldBuild = cluster.startNode(2, builder -> useBuild(builder, 4));
+      KinetraNode oldBuild = cluster.startNode(2, builder -> useBuild(builder, 6));
       waitUntil(() -> oldBuild.getStatus().blocker().contains("wire version"));
     }
   }

@@ -118,8 +118,7 @@ public final class ActorKey {
     return MAX_PREFIX_LENGTH + Math.max(length, INLINE_LENGTH);
   }
 
-  /** Returns whether the name has over 255 bytes, which release 0.3.0 cannot read. */
-  public boolean hasLongName() {
+  private boolean hasLongName() {
     return length > MAX_SHORT_LENGTH;
   }
 

@@ -51,8 +51,12 @@ public final class ControlConfig {
               WireVersions.NEWEST,
               2,
               WireVersions.NEWEST,
-              "The newest wire version that the node supports. With 6, it founds a cluster that release 0.4.0 can join, and with 4 one for 0.3.0. 2 and 3 mean 4 and 5.")
-          .mapValue(version -> version < WireVersions.OLDEST ? version + 2 : version);
+              "The newest wire version that the node supports. With 6, it founds a cluster that release 0.4.0 can join. 2 and 4 mean 6, and 3 and 5 mean 7.")
+          .mapValue(
+              version ->
+                  version < WireVersions.OLDEST_ACTIVE
+                      ? WireVersions.OLDEST_ACTIVE + version % 2
+                      : version);
 
   private final Config config;
   private final OwnershipPolicy policy;

@@ -36,7 +36,7 @@ public final class Messenger {
   private int generation;
   private int recoveryEpoch;
   private long storeEpochNumber;
-  private int wireVersion = WireVersions.OLDEST;
+  private int wireVersion = WireVersions.OLDEST_ACTIVE;
 
   /** The time at which the paced bytes sent so far would have left at the configured rate. */
   private long pacedUntilNanos;
@@ -72,10 +72,9 @@ public final class Messenger {
 
   /** Sends {@code message} once, in fragments if it exceeds a datagram. */
   public void send(NodeAddress destination, ControlMessage message) {
-    boolean hasEpoch = recoveryEpoch != 0 && wireVersion >= WireVersions.V6;
     sendWithoutEpoch(
         destination,
-        hasEpoch && message instanceof EpochMessage content
+        recoveryEpoch != 0 && message instanceof EpochMessage content
             ? new InEpoch(recoveryEpoch, storeEpochNumber, content)
             : message);
   }

@@ -35,7 +35,7 @@ public record PreparedExitNotice(long clusterId, ExitNotice notice, List<NodeAdd
   public static PreparedExitNotice of(List<ClusterState> states) {
     List<ClusterState> members =
         states.stream()
-            .filter(state -> state.isMember() && state.view().getWireVersion() >= WireVersions.V6)
+            .filter(ClusterState::isMember)
             .sorted(Comparator.comparingInt(state -> -state.view().getNumber()))
             .toList();
     if (members.isEmpty()) {

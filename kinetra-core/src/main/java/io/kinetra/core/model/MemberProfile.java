@@ -63,7 +63,7 @@ public record MemberProfile(
     List<String> hosted = roles.contains(HOST_ROLE) ? kinds : List.of();
     MemberProfile profile =
         new MemberProfile(
-            WireVersions.OLDEST,
+            WireVersions.OLDEST_ACTIVE,
             WireVersions.NEWEST,
             applicationVersion,
             hosted,
@@ -126,10 +126,9 @@ public record MemberProfile(
         core);
   }
 
-  /** Views hold cores since wire version 6, so a process with several speaks no earlier one. */
   public MemberProfile withCore(Core newCore) {
     return new MemberProfile(
-        newCore.count() > 1 ? Math.max(minWireVersion, WireVersions.V6) : minWireVersion,
+        minWireVersion,
         maxWireVersion,
         applicationVersion,
         kinds,
@@ -139,11 +138,6 @@ public record MemberProfile(
         hasStore,
         zone,
         newCore);
-  }
-
-  /** Returns what a view of {@code wireVersion} can hold, so that all members hash equal bytes. */
-  public MemberProfile toWireVersion(int wireVersion) {
-    return wireVersion >= WireVersions.V6 ? this : withZone("");
   }
 
   /** Reads a profile, and ignores the fields that a later build has appended to it. */

@@ -35,13 +35,6 @@ public final class Voters {
             .orElse(-1);
   }
 
-  /** Returns the voters that {@code view} would have if {@code wireVersion} were active. */
-  public static Voters of(View view, int wireVersion) {
-    return wireVersion == view.getWireVersion()
-        ? view.getVoters()
-        : new Voters(view.slots, view.profiles, wireVersion);
-  }
-
   public boolean contains(int slot) {
     return slot >= 0 && slots.get(slot);
   }

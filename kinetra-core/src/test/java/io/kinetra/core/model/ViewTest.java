@@ -143,7 +143,7 @@ class ViewTest {
     assertThat(ViewDelta.read(new WireReader().wrap(expected))).isEqualTo(delta);
     assertThat(HexFormat.of().formatHex(delta.applyTo(parent).encodeSlots(0, 2)))
         .isEqualTo(
-            "e8070001000000000000000000000000000000000006040700000000"
+            "e8070001000000000000000000000000000000000006060700000000"
                 + "e90700020000000000000000000000000700000000");
   }
 

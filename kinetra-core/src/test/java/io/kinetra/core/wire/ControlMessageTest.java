@@ -10,6 +10,7 @@ import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.Contract;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -130,7 +131,8 @@ class ControlMessageTest {
   }
 
   private static List<Golden> listJoinMessages() {
-    MemberProfile profile = MemberProfile.EMPTY;
+    MemberProfile profile =
+        new MemberProfile(4, 7, "", List.of(), List.of(), "", 0, false, "", Core.SINGLE);
     return List.of(
         new Golden(
             new JoinMessages.ViewNotice(

@@ -286,8 +286,7 @@ final class HttpApi {
       case LIVENESS_PATH ->
           responder.accept(createHealthResponse(gateway.node.isLive(), List.of()));
       default -> {
-        StaticFiles.File file =
-            gateway.staticFiles.getFile(decodePath(path), gateway.node.getWireVersion());
+        StaticFiles.File file = gateway.staticFiles.getFile(decodePath(path));
         FullHttpResponse response = createResponse(200, file.getContentType(), file.getContent());
         response.headers().set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
         responder.accept(response.replace(response.content().asReadOnly()));

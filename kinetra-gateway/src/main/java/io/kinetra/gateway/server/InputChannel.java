@@ -1,7 +1,6 @@
 package io.kinetra.gateway.server;
 
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.stream.InputSender;
 import io.kinetra.gateway.protocol.BinaryResult;
 import io.kinetra.gateway.protocol.Payload;
@@ -109,12 +108,6 @@ final class InputChannel extends ClientChannel {
   void advance(Target<?, ?> target) {
     connection.calls.checkReady();
     if (relay == null) {
-      if (connection.gateway.node.getWireVersion() < WireVersions.V6) {
-        refuse(
-            new Result.Refused(
-                Reason.UNAVAILABLE, "numbered inputs need `kinetra cluster upgrade`"));
-        return;
-      }
       if (!tryAuthorizeRelay(target)) {
         return;
       }

@@ -1,6 +1,5 @@
 package io.kinetra.gateway.server;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.gateway.protocol.Reason;
 import io.kinetra.gateway.protocol.RefusedException;
 import io.kinetra.gateway.route.RouteTable;
@@ -20,9 +19,6 @@ import java.util.regex.Pattern;
 
 /**
  * Serves the application's page, and the JavaScript client below {@code /kinetra/}, from memory.
- *
- * <p>While gateways of 0.3.0 may run or return, the client is an unchanged copy of theirs. A page
- * then gets the same files from every gateway, and can fail over to each.
  */
 final class StaticFiles {
   private static final String CLIENT_PREFIX = "/kinetra/";
@@ -61,32 +57,24 @@ final class StaticFiles {
 
   private final RouteTable routes;
   private final Map<String, File> filesByPath = new ConcurrentHashMap<>();
-  private final Map<String, File> oldClientFilesByPath = new ConcurrentHashMap<>();
 
   StaticFiles(RouteTable routes) {
     this.routes = routes;
   }
 
-  /**
-   * Returns the file at {@code path}, or throws a {@link RefusedException}.
-   *
-   * @param wireVersion the cluster's active one, or 0 if it is unknown
-   */
-  File getFile(String path, int wireVersion) {
-    if (path.startsWith(CLIENT_PREFIX) && wireVersion != 0 && wireVersion < WireVersions.V6) {
-      return oldClientFilesByPath.computeIfAbsent(path, key -> loadFile(key, "client-0.3.0/"));
-    }
+  /** Returns the file at {@code path}, or throws a {@link RefusedException}. */
+  File getFile(String path) {
     return filesByPath.computeIfAbsent(
-        path.endsWith("/") ? path + "index.html" : path, key -> loadFile(key, "client/"));
+        path.endsWith("/") ? path + "index.html" : path, this::loadFile);
   }
 
-  private File loadFile(String path, String clientDirectory) {
+  private File loadFile(String path) {
     URL resource = null;
     if (SAFE_PATH.matcher(path).matches()) {
       resource =
           path.startsWith(CLIENT_PREFIX)
               ? StaticFiles.class.getResource(
-                  "/io/kinetra/gateway/" + clientDirectory + path.substring(CLIENT_PREFIX.length()))
+                  "/io/kinetra/gateway/client/" + path.substring(CLIENT_PREFIX.length()))
               : routes.staticFiles().apply(path);
     }
     if (resource == null || isDirectory(resource)) {

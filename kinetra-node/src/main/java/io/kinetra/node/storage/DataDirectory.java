@@ -28,13 +28,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final String VERSION = "2";
-
-  /** The version from the first hint of format 3 on, which release 0.3.0 would take for damaged. */
-  private static final String UPGRADED_VERSION = "3";
+  private static final String VERSION = "3";
 
   /** The versions differ only in the format of the hint. */
-  private static final List<String> READABLE_VERSIONS = List.of("1", VERSION, UPGRADED_VERSION);
+  private static final List<String> READABLE_VERSIONS = List.of("1", "2", VERSION);
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Write(byte[] hint, Runnable onSynced) {}
@@ -50,9 +47,6 @@ public final class DataDirectory implements Closeable {
 
   /** The next attempt after a failed write. Only the writer uses it. */
   private @Nullable Future<?> retry;
-
-  /** The content of {@link #versionFile}, or an empty string. Only the writer changes it later. */
-  private String version = "";
 
   /** Creates or opens {@code path}; fails if another node or format version uses it. */
   public DataDirectory(Path path) throws IOException {
@@ -82,6 +76,7 @@ public final class DataDirectory implements Closeable {
   }
 
   private void checkVersion() throws IOException {
+    String version = "";
     if (Files.exists(versionFile)) {
       version = PrivateFiles.readText(versionFile).strip();
       if (!READABLE_VERSIONS.contains(version)) {
@@ -92,14 +87,9 @@ public final class DataDirectory implements Closeable {
                 + ", the data directory formats of this build; use an empty directory");
       }
     }
-    raiseVersion(VERSION);
-  }
-
-  private void raiseVersion(String newVersion) {
-    if (version.compareTo(newVersion) < 0) {
-      version = newVersion;
+    if (!version.equals(VERSION)) {
       try {
-        PrivateFiles.replace(versionFile, (version + "\n").getBytes(StandardCharsets.UTF_8));
+        PrivateFiles.replace(versionFile, (VERSION + "\n").getBytes(StandardCharsets.UTF_8));
       } catch (IOException e) {
         LOGGER.warn(
             "Cannot write {}; the node continues without it: {}", versionFile, e.toString());
@@ -136,9 +126,6 @@ public final class DataDirectory implements Closeable {
   }
 
   private void writeUntilStored(Write write) {
-    if (StoredState.getFormat(write.hint()) == 3) {
-      raiseVersion(UPGRADED_VERSION);
-    }
     if (hintFile.write(write.hint())) {
       write.onSynced().run();
     }

@@ -1,6 +1,5 @@
 package io.kinetra.sim.fabric;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.model.ClusterState;
@@ -185,8 +184,7 @@ public final class Fabric {
   }
 
   private boolean isAwaitingMaxPause(View view) {
-    return view.getWireVersion() >= WireVersions.V6
-        && !view.getPauseSetting().isSet()
+    return !view.getPauseSetting().isSet()
         && getScenario().config().get(TimeoutConfig.MAX_PAUSE) != Timeouts.DEFAULT_MAX_PAUSE_NANOS;
   }
 

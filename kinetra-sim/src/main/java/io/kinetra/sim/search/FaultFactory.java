@@ -78,7 +78,7 @@ final class FaultFactory {
     List<Fault> faults = new ArrayList<>();
     Selection canaries = select(drawNodes());
     long timeNanos = atNanos;
-    for (int version : new int[] {WireVersions.NEWEST, WireVersions.OLDEST}) {
+    for (int version : new int[] {WireVersions.NEWEST, WireVersions.OLDEST_ACTIVE}) {
       faults.add(
           new Fault(timeNanos, Fault.UNBOUNDED, 0, new FaultEffect.Wire(canaries, version, false)));
       faults.add(createRestart(timeNanos, canaries, /* isForced= */ true));

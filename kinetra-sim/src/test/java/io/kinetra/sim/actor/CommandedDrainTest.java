@@ -152,7 +152,7 @@ class CommandedDrainTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"restoreState, 6", "onStart, 6", "restoreState, 4"})
+  @CsvSource({"restoreState, 6", "onStart, 6", "restoreState, 7"})
   void keepsAStateThatStartsOnNoMemberUntilARepair(String callback, String wireVersion) {
     cluster = createBuilder(3).setConfig("wire.max_version", wireVersion).start();
     createArchive(1);
@@ -240,20 +240,6 @@ class CommandedDrainTest {
   }
 
   @Test
-  void reportsTheStatesOfTheLastStayingMemberUnderTheWireVersionOfThePreviousRelease() {
-    cluster = createBuilder(3).setConfig("wire.max_version", "4").start();
-    createArchive(0);
-    for (int node = 1; node <= 2; node++) {
-      ActorRef<Command, Long> busy = ledger.createOn(cluster, node, "busy-" + node + "-", 1).get(0);
-      getValue(cluster.ask(0, busy, ledger.createScript(ActorContext::holdMigration)));
-    }
-
-    cluster.leave(1, 2).runFor(Duration.ofMillis(500)).forceLeave(0).runFor(TIMEOUT);
-
-    assertThat(moves.lostNames).containsExactly("a");
-  }
-
-  @Test
   void takesNewActorsAgainAndDrainsAfterARepair() {
     cluster = createBuilder(3).start();
     createArchive(1);
@@ -271,20 +257,6 @@ class CommandedDrainTest {
     cluster.leave(1).runUntil("node=1 to stop", TIMEOUT, () -> !cluster.isRunning(1));
     refs.forEach(ref -> assertThat(getValue(cluster.ask(0, ref, new Append(2)))).isEqualTo(2));
     assertThat(moves.lostNames).isEmpty();
-  }
-
-  @Test
-  void keepsServingItsActorsUnderTheWireVersionOfThePreviousRelease() {
-    cluster = createBuilder(3).setConfig("wire.max_version", "4").start();
-    createArchive(1);
-    stateSupplier = () -> new byte[257 << 20];
-    failDrain(1, TIMEOUT);
-
-    assertThat(getValue(cluster.runFor(Duration.ofMinutes(1)).ask(0, archive, 0L))).isEqualTo(2);
-    assertThat(isDraining(1)).isTrue();
-
-    cluster.forceLeave(1).runUntil("node=1 to stop", TIMEOUT, () -> !cluster.isRunning(1));
-    assertThat(moves.lostNames).containsExactly("a");
   }
 
   @ParameterizedTest(name = "delayMillis={0}")

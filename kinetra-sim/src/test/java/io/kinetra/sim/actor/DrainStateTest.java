@@ -174,11 +174,11 @@ class DrainStateTest {
   void exitsIfTheClusterNoLongerAdmitsItsRelease() {
     try (SimulatedCluster cluster =
         createBuilder()
-            .setConfig(Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4"))
+            .setConfig(Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "6"))
             .start()) {
       for (int node : new int[] {0, 2}) {
         cluster
-            .perform(new TimelineEvent.SetWireVersion(0, node, 6, false))
+            .perform(new TimelineEvent.SetWireVersion(0, node, 7, false))
             .leave(node)
             .restart(node)
             .runFor(Duration.ofSeconds(3));
@@ -187,7 +187,7 @@ class DrainStateTest {
 
       cluster.pause(1).leave(1).runFor(Duration.ofSeconds(8));
       cluster
-          .perform(new TimelineEvent.SetWireVersion(0, 0, 6, true))
+          .perform(new TimelineEvent.SetWireVersion(0, 0, 7, true))
           .runFor(Duration.ofSeconds(2));
 
       assertThat(cluster.resume(1).runFor(Duration.ofSeconds(5)).isRunning(1)).isFalse();

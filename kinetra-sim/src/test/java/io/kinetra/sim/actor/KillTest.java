@@ -73,16 +73,13 @@ class KillTest {
   }
 
   @Test
-  void waitsForTheLeaseOfASilentCrashAndUnderWireVersion4() {
-    for (boolean isSilent : new boolean[] {true, false}) {
-      try (SimulatedCluster cluster =
-          ledger.createBuilder(1, 5).setConfig("wire.max_version", isSilent ? "6" : "4").start()) {
-        List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 4, isSilent + "-", 10);
-        var unused = isSilent ? cluster.crash(4) : cluster.kill(4);
+  void waitsForTheLeaseOfASilentCrash() {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 5).start()) {
+      List<ActorRef<Command, Long>> refs = ledger.createOn(cluster, 4, "silent-", 10);
+      cluster.crash(4);
 
-        assertThat(countSuccessors(cluster, 0, refs, Duration.ofSeconds(3))).isZero();
-        assertThat(countSuccessors(cluster, 0, refs, Duration.ofSeconds(2))).isEqualTo(10);
-      }
+      assertThat(countSuccessors(cluster, 0, refs, Duration.ofSeconds(3))).isZero();
+      assertThat(countSuccessors(cluster, 0, refs, Duration.ofSeconds(2))).isEqualTo(10);
     }
   }
 

@@ -10,9 +10,6 @@ import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.NodeScope;
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
-import io.kinetra.scenario.TimelineEvent;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
@@ -132,24 +129,9 @@ class StreamOrderTest {
   }
 
   @Test
-  void sendsNoStampAndNoLongNameUntilTheUpgrade() {
+  void movesAnActorWithALongName() {
     ActorRef<Command, Long> longRef = ledger.onDemandKind.getRef("語".repeat(255));
-    Config config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
-    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).setConfig(config).start()) {
-      sendNewMessages(cluster);
-      refs.forEach(ref -> getValue(ask(cluster, OLD, ref)));
-      assertThat(List.of(ask(cluster, OLD, longRef), cluster.create(0, longRef, Placement.LOCAL)))
-          .allMatch(new Outcome.Refused<>(Refusal.MALFORMED)::equals);
-
-      for (int node = 0; node < 4; node++) {
-        drain(cluster, node);
-        cluster.perform(new TimelineEvent.SetWireVersion(0, node, 6, false)).restart(node);
-        cluster.runFor(Duration.ofMillis(10)).runUntilConverged(TIMEOUT);
-      }
-      cluster
-          .perform(new TimelineEvent.SetWireVersion(0, 0, 6, true))
-          .runFor(Duration.ofSeconds(10));
-
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 4).start()) {
       sendNewMessages(cluster);
       assertOldMessagesAreRefused(cluster);
       getValue(cluster.create(2, longRef, Placement.LOCAL));

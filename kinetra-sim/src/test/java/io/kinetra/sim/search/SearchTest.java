@@ -150,7 +150,7 @@ class SearchTest {
         .contains(FaultEffect.StoreFailure.Mode.values());
     assertThat(schedules)
         .extracting(schedule -> schedule.createInitialConfig().get(ControlConfig.MAX_WIRE_VERSION))
-        .contains(4, 6, 7);
+        .contains(6, 7);
     assertThat(schedules)
         .anyMatch(schedule -> schedule.workload().match().growthBytes() > 0)
         .anyMatch(

@@ -36,9 +36,9 @@ class StopAndStoreFaultTest {
     String scenario =
         """
         duration: 45s
-        cluster: {nodes: 3}
+        # The only host has no backup, so the store confirms its states.
+        cluster: {nodes: 3, non_hosts: ["1-2"]}
         workload: {actors: 12, rate: 5, match: {size: 2, tick_rate: 5, replicated: true, state_size: 400B}}
-        config: {wire.max_version: 4}
         expect: [outage]
         """;
     Report report =

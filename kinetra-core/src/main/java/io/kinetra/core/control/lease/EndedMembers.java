@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lease;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.ExitNotice;
@@ -46,9 +45,7 @@ public final class EndedMembers {
 
   /** Returns the ascending slots that the next view can record as ended. */
   public IntList listSlots() {
-    return slots.isEmpty() || sender.getView().getWireVersion() < WireVersions.V6
-        ? IntList.of()
-        : new IntArrayList(slots);
+    return slots.isEmpty() ? IntList.of() : new IntArrayList(slots);
   }
 
   boolean isEmpty() {

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.Durations;
@@ -185,9 +184,7 @@ final class ChangeQueue {
       }
     } else if (intent != Intent.STAY && (!view.isDraining(slot) || view.isDrainCommanded(slot))) {
       noteChange(nowNanos, drainingSlots.add(slot));
-    } else if (intent == Intent.STAY
-        && view.isDraining(slot)
-        && view.getWireVersion() >= WireVersions.V6) {
+    } else if (intent == Intent.STAY && view.isDraining(slot)) {
       noteChange(nowNanos, resumedSlots.add(slot));
     }
   }
@@ -222,7 +219,6 @@ final class ChangeQueue {
     }
     ZoneChange zoneChange = request.zoneChange();
     if (zoneChange != null
-        && view.getWireVersion() >= WireVersions.V6
         && zoneChange.isNeededIn(view)
         && zoneChanges.size() * zoneChange.zone().length() < MAX_ADMISSION_BYTE_COUNT) {
       noteChange(nowNanos, zoneChanges.put(zoneChange.slot(), zoneChange) == null);
@@ -246,9 +242,7 @@ final class ChangeQueue {
       noteChange(nowNanos, true);
       wireVersion = request.wireVersion();
     }
-    if (!isDiscardRequested
-        && request.minDiscardViewNumber() > view.getDiscardViewNumber()
-        && view.getWireVersion() >= WireVersions.V6) {
+    if (!isDiscardRequested && request.minDiscardViewNumber() > view.getDiscardViewNumber()) {
       noteChange(nowNanos, true);
       isDiscardRequested = true;
     }
@@ -270,8 +264,7 @@ final class ChangeQueue {
 
   private void addPauseSetting(long nowNanos, long maxPauseNanos, boolean hasSlowPaths) {
     PauseSetting present = view.getPauseSetting();
-    if (view.getWireVersion() >= WireVersions.V6
-        && !pauseSetting.isSet()
+    if (!pauseSetting.isSet()
         && (maxPauseNanos != present.maxPauseNanos() || hasSlowPaths != present.hasSlowPaths())) {
       noteChange(nowNanos, true);
       pauseSetting = PauseSetting.create(config, maxPauseNanos, hasSlowPaths);
@@ -280,8 +273,7 @@ final class ChangeQueue {
 
   /** The founders' stores may differ, and the view must take its id and its epoch from one. */
   private boolean isNextEpoch(StoreEpoch epoch) {
-    return view.getWireVersion() >= WireVersions.V6
-        && view.getStoreEpoch().canBeReplacedBy(epoch)
+    return view.getStoreEpoch().canBeReplacedBy(epoch)
         && (epoch.storeId() == 0
             || epoch.storeId() == (storeId == 0 ? view.getStoreId() : storeId));
   }
@@ -377,7 +369,7 @@ final class ChangeQueue {
 
   /** A voter's leave waits if it would leave the answering voters without a majority. */
   private IntSortedSet selectLeavers(IntSet evictedSlots, IntSet overdueSlots) {
-    Voters voters = Voters.of(view, getNextWireVersion());
+    Voters voters = view.getVoters();
     int evictedCount = voters.countAmong(evictedSlots);
     int remainingOverdueCount = Math.max(0, voters.countAmong(overdueSlots) - evictedCount);
     int spareCount = voters.getCount() - evictedCount - 2 * remainingOverdueCount - 1;
@@ -403,7 +395,7 @@ final class ChangeQueue {
     Set<MemberProfile> joinerProfiles = new LinkedHashSet<>();
     int byteCount = 0;
     CopySeparation separation = defersNewDisks ? new CopySeparation(view) : null;
-    JoinLimit limit = new JoinLimit(view, getNextWireVersion(), evictedSlots, leftSlots);
+    JoinLimit limit = new JoinLimit(view, evictedSlots, leftSlots);
     for (PendingJoin join : joins.values()) {
       int slot = view.findSlot(join.request().address());
       boolean replacesMember =
@@ -492,7 +484,7 @@ final class ChangeQueue {
         freeSlot++;
       }
       if (slot < View.MAX_SLOT_COUNT) {
-        MemberProfile profile = request.profile().toWireVersion(getNextWireVersion());
+        MemberProfile profile = request.profile();
         if (!profiles.contains(profile)) {
           profiles.add(profile);
         }

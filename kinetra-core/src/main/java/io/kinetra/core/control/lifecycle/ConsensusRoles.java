@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.ControlContext;
@@ -255,12 +254,10 @@ final class ConsensusRoles {
         new Report(
             completion,
             requestedShardStep,
-            intent == Intent.TRY_DRAIN && getView().getWireVersion() < WireVersions.V6
-                ? Intent.DRAIN
-                : intent,
+            intent,
             acceptor.getAcceptedValue() != null,
-            readiness.getReportedImpairment(getView()),
-            readiness.getEvidence(nowNanos, getView(), leases.hasSlowPath())));
+            readiness.getReportedImpairment(),
+            readiness.getEvidence(nowNanos, leases.hasSlowPath())));
   }
 
   private @Nullable ViewDelta lead(long nowNanos, Leader role) {

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.Voters;
@@ -24,9 +23,9 @@ final class JoinLimit {
 
   private int hostCount;
 
-  JoinLimit(View view, int nextWireVersion, IntSet evictedSlots, IntSet leftSlots) {
-    voters = Voters.of(view, nextWireVersion);
-    lacksHost = nextWireVersion >= WireVersions.V6 && !voters.isRestricted();
+  JoinLimit(View view, IntSet evictedSlots, IntSet leftSlots) {
+    voters = view.getVoters();
+    lacksHost = !voters.isRestricted();
     spareMemberCount = view.getMemberCount() - evictedSlots.size() - leftSlots.size();
     spareVoterCount =
         voters.getCount() - voters.countAmong(evictedSlots) - voters.countAmong(leftSlots);

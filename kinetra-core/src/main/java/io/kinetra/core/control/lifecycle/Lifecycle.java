@@ -136,7 +136,7 @@ final class Lifecycle implements RecoveryHost {
       if (!report.profile().supportsWireVersion(wireVersion)) {
         continue;
       }
-      profiles.add(report.profile().toWireVersion(wireVersion));
+      profiles.add(report.profile());
       admissions.add(
           new Admission(
               admissions.size(),
@@ -162,10 +162,8 @@ final class Lifecycle implements RecoveryHost {
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,
                 needsFence ? memory.getStore().getDiscardViewNumber() : 0,
                 List.of(),
-                wireVersion < WireVersions.V6
-                    ? StoreEpoch.NONE
-                    : findLatestEpoch(reports)
-                        .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
+                findLatestEpoch(reports)
+                    .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
                 none,
                 none,
                 List.of(),

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.lifecycle;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.CopySeparation;
 import io.kinetra.core.model.PairChange;
@@ -34,7 +33,7 @@ final class PairChangeQueue {
   }
 
   void add(long nowNanos, View view, @Nullable PairChange change) {
-    if (change != null && view.getWireVersion() >= WireVersions.V6 && change.isNeededIn(view)) {
+    if (change != null && change.isNeededIn(view)) {
       changesBySlot.put(change.host().slot(), change);
       dueNanos = Math.min(dueNanos, nowNanos + computeBatchNanos(view));
     }

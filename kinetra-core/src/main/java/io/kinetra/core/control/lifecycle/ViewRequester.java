@@ -148,7 +148,7 @@ final class ViewRequester {
 
   private @Nullable ZoneChange findZoneChange(View view) {
     int slot = view.findSlot(identity.address());
-    String zone = identity.profile().toWireVersion(view.getWireVersion()).zone();
+    String zone = identity.profile().zone();
     ZoneChange change = new ZoneChange(slot, view.getGeneration(slot), zone);
     return change.isNeededIn(view) ? change : null;
   }

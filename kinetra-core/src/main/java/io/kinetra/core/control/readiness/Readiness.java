@@ -1,6 +1,5 @@
 package io.kinetra.core.control.readiness;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
@@ -88,19 +87,14 @@ public final class Readiness {
 
   /**
    * Returns the verdict that renewals carry. The leader judges the data port by {@link
-   * #getEvidence}, except under wire version 4, which has neither that nor a code for the port.
+   * #getEvidence}.
    */
-  public Impairment getReportedImpairment(View view) {
-    if (impairment != Impairment.DATA_PATHS) {
-      return impairment;
-    }
-    return view.getWireVersion() < WireVersions.V6 ? Impairment.PATHS : Impairment.NONE;
+  public Impairment getReportedImpairment() {
+    return impairment == Impairment.DATA_PATHS ? Impairment.NONE : impairment;
   }
 
-  public ServiceEvidence getEvidence(long nowNanos, View view, boolean hasSlowPath) {
-    return view.getWireVersion() < WireVersions.V6
-        ? ServiceEvidence.NONE
-        : observations.getEvidence(nowNanos, hasSlowPath);
+  public ServiceEvidence getEvidence(long nowNanos, boolean hasSlowPath) {
+    return observations.getEvidence(nowNanos, hasSlowPath);
   }
 
   /** Returns the start of the last trial that has made up for all failed ones. */

@@ -45,7 +45,7 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
     SUPERSEDED_CLUSTER,
     /** Too many nodes cannot store a recovery. */
     UNWRITABLE_DISKS,
-    /** This process has several cores, which the views of the cluster cannot hold yet. */
+    /** The cluster serves with a wire version that is too old for this build. */
     NOT_UPGRADED
   }
 
@@ -116,7 +116,7 @@ public record Blocker(Reason reason, int nodeCount, List<NodeAddress> addresses,
       case WIRE_VERSION ->
           "the cluster was upgraded to a wire version that this build does not support; run a newer one";
       case NOT_UPGRADED ->
-          "node.cores above 1 needs wire version 6; run `kinetra cluster upgrade`, or set node.cores=1";
+          "the cluster has a wire version below 6; run release 0.4.0 on this node and all others, then `kinetra cluster upgrade`";
       case UNKNOWN_MEMBERS ->
           "there is no quorum, and no data directory lists the cluster's members; if every node"
               + " that does not answer is down for good, run `kinetra cluster recover`";

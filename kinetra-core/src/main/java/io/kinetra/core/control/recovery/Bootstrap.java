@@ -206,8 +206,7 @@ public final class Bootstrap {
                 : SIDE_TIMEOUT_NANOS)
             + (election.isCoordinator() ? 0 : StateQuery.TIMEOUT_NANOS);
     return !context.config().policy().hasOneHistory()
-        && (context.identity().profile().canVote()
-            || memory.getStore().getWireVersion() < WireVersions.V6)
+        && context.identity().profile().canVote()
         && !wasRefused
         && evidence.findOtherServingCluster(nowNanos) == null
         && (election.hasPeers() || !joiner.hasContact())

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.recovery;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.NodeAddress;
@@ -42,7 +43,7 @@ final class CoordinatorElection {
   private long seedDeadlineNanos = Long.MAX_VALUE;
   private boolean mayFollowReferral;
   private int activeWireVersion;
-  private boolean hasHeardOfView;
+  private int servingWireVersion;
   private int missingCursor;
   private Blocker blocker = Blocker.NONE;
   private Blocker sealBlocker = Blocker.NONE;
@@ -81,7 +82,7 @@ final class CoordinatorElection {
     if (!context.identity().profile().canRead(version)) {
       return Blocker.of(Blocker.Reason.WIRE_VERSION, List.of());
     }
-    if (hasHeardOfView && !context.identity().profile().supportsWireVersion(version)) {
+    if (isClusterServing(nowNanos) && servingWireVersion < WireVersions.OLDEST_ACTIVE) {
       return Blocker.of(Blocker.Reason.NOT_UPGRADED, List.of());
     }
     return isClusterServing(nowNanos) ? Blocker.NONE : blocker;
@@ -132,8 +133,8 @@ final class CoordinatorElection {
       return;
     }
     activeWireVersion = Math.max(activeWireVersion, reply.sender().wireVersion());
-    hasHeardOfView |= reply.sender().viewNumber() > 0;
     if (reply.isLeased()) {
+      servingWireVersion = reply.sender().wireVersion();
       leaseHeardNanos = nowNanos;
       return;
     }

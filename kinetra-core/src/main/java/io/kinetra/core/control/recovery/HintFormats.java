@@ -3,7 +3,6 @@ package io.kinetra.core.control.recovery;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -18,10 +17,10 @@ import java.util.List;
  * all preceding bytes (int64).
  *
  * <ul>
- *   <li>Format 3, once wire version 6 is active: all components in their order, and the hash.
- *   <li>Format 2, which release 0.3.0 opens after a rollback: the components up to {@code
- *       lastSteps}, the hash, and since 0.3.0 the former members of a view of one, {@code
- *       lostAddresses}, and the view in which the process began to stop.
+ *   <li>Format 3: all components in their order, and the hash.
+ *   <li>Format 2, which is only read: the components up to {@code lastSteps}, the hash, and since
+ *       0.3.0 the former members of a view of one, {@code lostAddresses}, and the view in which the
+ *       process began to stop.
  *   <li>Format 1, which is only read: {@code clusterId}, {@code highestViewNumber}, some addresses
  *       that become members without an id, and the hash.
  * </ul>
@@ -30,25 +29,17 @@ final class HintFormats {
   private HintFormats() {}
 
   static byte[] encode(StoredState state) {
-    int format = state.wireVersion() >= WireVersions.V6 ? 3 : 2;
-    WireWriter writer = new WireWriter().writeByte(format);
+    WireWriter writer = new WireWriter().writeByte(3);
     writer.writeLong(state.clusterId()).writeVarLong(state.highestViewNumber());
     writer.writeLong(state.memberId()).writeLong(state.lockId()).writeInt(state.joinId());
     writer.writeVarLong(state.viewNumber()).writeByte(state.wireVersion());
     writeMembers(state.members(), writer);
     writeMembers(state.candidates(), writer);
     writer.writeBytes(state.lastSteps());
-    if (format == 3) {
-      writeAddresses(state.lostAddresses(), writer);
-      state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch()));
-      writeMembers(state.formerMembers(), writer);
-      writeHash(state.pauseSetting().write(writer).writeVarLong(state.weakenedViewNumber()));
-    } else {
-      writeHash(writer);
-      writeMembers(state.formerMembers(), writer);
-      writeAddresses(state.lostAddresses(), writer);
-      writer.writeVarLong(0);
-    }
+    writeAddresses(state.lostAddresses(), writer);
+    state.storeEpoch().write(writer.writeVarLong(state.recoveryEpoch()));
+    writeMembers(state.formerMembers(), writer);
+    writeHash(state.pauseSetting().write(writer).writeVarLong(state.weakenedViewNumber()));
     return writer.toByteArray();
   }
 

@@ -129,9 +129,11 @@ final class RecoveryCoordinator {
   /** Continues as a side of one. With an empty disk, a member must show that the cluster exists. */
   void foundSide(long nowNanos, Joiner joiner) {
     StateStore store = memory.getStore();
+    Blocker.Reason reason = election.getBlocker(nowNanos).reason();
     boolean canFound =
         (store.getClusterId() != 0 || joiner.hasContact())
-            && election.getBlocker(nowNanos).reason() != Blocker.Reason.WIRE_VERSION;
+            && reason != Blocker.Reason.WIRE_VERSION
+            && reason != Blocker.Reason.NOT_UPGRADED;
     if (query == null && canFound && nowNanos >= yieldEndNanos) {
       floorViewNumber = Math.max(floorViewNumber, joiner.getSeenViewNumber());
       isCommanded = false;
@@ -298,7 +300,7 @@ final class RecoveryCoordinator {
    * responders if their types or settings, which differ from its own, conflict with them.
    */
   private boolean mustYield(Collection<StateReport> reports) {
-    return (!isForced || (isCommanded && memory.getStore().getWireVersion() >= WireVersions.V6))
+    return (!isForced || isCommanded)
         && yieldEndNanos == Durations.DISTANT_PAST
         && !memory.getStore().hasJoined()
         && 2 * reports.stream().filter(StateReport::isCompatible).count() < reports.size();
@@ -315,15 +317,13 @@ final class RecoveryCoordinator {
     for (Map.Entry<NodeAddress, StateReport> entry : reports.entrySet()) {
       PeerInfo peer = entry.getValue().sender();
       if (peer.viewNumber() > targetViewNumber
-          && peer.wireVersion() >= WireVersions.V6
+          && peer.wireVersion() >= WireVersions.OLDEST_ACTIVE
           && !(isYielding && entry.getValue().isCompatible())) {
         target = entry.getKey();
         targetViewNumber = peer.viewNumber();
       }
     }
-    if (!target.isNone() && context.identity().profile().supportsWireVersion(WireVersions.V6)) {
-      // With an empty disk, this process has not known the active version until now.
-      context.messenger().setWireVersion(WireVersions.V6);
+    if (!target.isNone()) {
       context.send(
           target,
           new RecoveryRequest(

@@ -1,6 +1,5 @@
 package io.kinetra.core.control.recovery;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
@@ -14,11 +13,11 @@ import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
 record RecoveryEpochs(ControlContext context, ClusterMemory memory, RecoveryHost host) {
   /**
    * Begins the epoch of the view that this process is about to found. The sides of {@code
-   * available} may all serve, and wire version 4 has no epochs.
+   * available} may all serve.
    */
   void beginNextEpoch() {
     StateStore store = memory.getStore();
-    if (context.config().policy().hasOneHistory() && store.getWireVersion() >= WireVersions.V6) {
+    if (context.config().policy().hasOneHistory()) {
       store.enterRecoveryEpoch(store.getRecoveryEpoch() + 1);
     }
   }

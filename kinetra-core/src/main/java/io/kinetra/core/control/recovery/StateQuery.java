@@ -1,6 +1,5 @@
 package io.kinetra.core.control.recovery;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
@@ -127,11 +126,9 @@ final class StateQuery {
     return voters.isEmpty() ? founders : voters;
   }
 
-  /** A process without a cluster sends wire version 4, where only a founding gets its profile. */
+  /** Release 0.4.0 without a cluster sends version 4, where only a founding gets its profile. */
   private boolean canVote(StateReport report) {
-    return hasPurpose(Purpose.INITIALIZE)
-        ? report.profile().canVote()
-        : request.wireVersion() < WireVersions.V6 || !report.cannotVote();
+    return hasPurpose(Purpose.INITIALIZE) ? report.profile().canVote() : !report.cannotVote();
   }
 
   void handleReport(NodeAddress source, StateReport report) {

@@ -182,7 +182,6 @@ public final class StateStore implements ProposalLog {
   /** Enters {@code epoch}, after which the members of the last view are only contacts. */
   void enterRecoveryEpoch(int epoch) {
     setRecoveryEpoch(epoch);
-    context.messenger().setWireVersion(getWireVersion());
     isViewSuperseded = true;
     history = restoreHistory(StoredState.EMPTY.lastSteps());
     isDirty = true;
@@ -207,12 +206,10 @@ public final class StateStore implements ProposalLog {
     return records;
   }
 
-  /** Returns the active wire version of the last view, or the lowest that this build supports. */
+  /** Returns the wire version of the last view, but at least the lowest that a view can have. */
   public int getWireVersion() {
-    // Only a cluster that has activated version 6 has epochs.
     return Math.max(
-        recoveryEpoch == 0 ? WireVersions.OLDEST : WireVersions.V6,
-        hasJoined() ? view.getWireVersion() : initial.wireVersion());
+        WireVersions.OLDEST_ACTIVE, hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 
   /** Returns the store epoch of the last view, unless an operator has abandoned that store. */

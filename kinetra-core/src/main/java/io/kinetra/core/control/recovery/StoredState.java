@@ -74,12 +74,7 @@ public record StoredState(
 
   /** Returns whether release 0.1.0 encoded {@code bytes}. */
   public static boolean isFormat1(byte[] bytes) {
-    return getFormat(bytes) == 1;
-  }
-
-  /** Returns the format of the hint {@code bytes}, or 0 if it is empty. */
-  public static int getFormat(byte[] bytes) {
-    return bytes.length == 0 ? 0 : bytes[0];
+    return bytes.length > 0 && bytes[0] == 1;
   }
 
   /** Returns this state for a disk that is known to have missed writes, and so proves nothing. */

@@ -21,7 +21,7 @@
  *
  * <p>Epochs: the founders keep inviting the addresses that were declared dead. Of two views in one
  * epoch, the one with the lower number joins the other. Any node passes {@code cluster recover} on
- * to the coordinator, except under wire version 4, which has no epochs either.
+ * to the coordinator.
  *
  * <p>Disks: if the sync of a new voter takes over a second, the leader decides the other changes
  * without it, or under {@code available} all of them without the sync. A proposal that enters

@@ -173,8 +173,7 @@ final class Activations extends DataComponent {
     } else {
       MovedStates.Content empty =
           new MovedStates.Content(null, StateTypes.NONE, null, new byte[0], new byte[0]);
-      int wireVersion = cluster.getView().getWireVersion();
-      end(actor, StopReason.MIGRATED, MovedStates.encodeContent(empty, wireVersion), null);
+      end(actor, StopReason.MIGRATED, MovedStates.encodeContent(empty), null);
     }
   }
 

@@ -1,12 +1,10 @@
 package io.kinetra.core.data.hosting;
 
-import io.kinetra.core.actor.StateExport;
 import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.Schema;
 import io.kinetra.core.codec.UnknownComponents;
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.wire.Layouts;
@@ -17,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The header of a moved state. It begins with the {@code StoreClaim} and a schema field, each with
- * a length prefix. A state can be in transit while the wire version rises, so that field tells the
- * layout:
+ * a length prefix. A node of release 0.4.0 can hold a state from before its cluster's upgrade, so
+ * that field tells the layout:
  *
  * <ul>
  *   <li>Version 6: the field is {@link #VERSION_6_MARKER}, and the {@link StateTypes}, the input
@@ -45,20 +43,14 @@ final class MovedStates {
 
   private MovedStates() {}
 
-  static byte[] encodeContent(Content content, int wireVersion) {
+  static byte[] encodeContent(Content content) {
     StateTypes types = content.types();
     WireWriter header =
         new WireWriter(64).writeBytes(content.claim() == null ? NO_BYTES : content.claim());
-    if (wireVersion >= WireVersions.V6) {
-      types.write(header.writeBytes(VERSION_6_MARKER)).writeBytes(content.sessions());
-      header.writeBoolean(content.replica() != null);
-      if (content.replica() != null) {
-        Layouts.write(content.replica(), header);
-      }
-    } else if (types.isTyped()) {
-      header.writeBytes(types.types().get(0).schema()).writeBytes(types.senderSchema());
-    } else {
-      header.writeBytes(NO_BYTES).writeBytes(encodeDescriptions(types.types()));
+    types.write(header.writeBytes(VERSION_6_MARKER)).writeBytes(content.sessions());
+    header.writeBoolean(content.replica() != null);
+    if (content.replica() != null) {
+      Layouts.write(content.replica(), header);
     }
     // A state can take a quarter of the heap, so it is copied only once.
     byte[] state = content.state();
@@ -108,24 +100,6 @@ final class MovedStates {
                 || Arrays.equals(type.schema(), secondField));
     types.add(0, createType(encodedSchema, NO_BYTES));
     return new StateTypes(types, isTyped, isTyped ? secondField : NO_BYTES);
-  }
-
-  private static byte[] encodeDescriptions(List<StateTypes.Type> types) {
-    return types.isEmpty()
-        ? NO_BYTES
-        : new WireWriter()
-            .writeList(
-                types,
-                (type, writer) -> {
-                  // The fingerprint of no bytes stands for a value that this node has only held.
-                  byte[] fingerprint =
-                      type.fingerprint().length > 0
-                          ? type.fingerprint()
-                          : StateExport.computeFingerprint(NO_BYTES, 0, 0);
-                  writer.writeRawBytes(fingerprint, 0, fingerprint.length);
-                  writer.writeBytes(type.schema()).writeBytes(NO_BYTES);
-                })
-            .toByteArray();
   }
 
   private static List<StateTypes.Type> decodeDescriptions(byte[] bytes) {

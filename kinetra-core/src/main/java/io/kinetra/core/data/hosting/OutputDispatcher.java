@@ -275,8 +275,7 @@ final class OutputDispatcher extends DataComponent {
                     types,
                     replicas.tryStartMove(actor),
                     export == null ? new byte[0] : export.getSessions(),
-                    state),
-                cluster.getView().getWireVersion()),
+                    state)),
         stopped.cause() == null ? claim.loss : stopped.cause());
   }
 
@@ -325,10 +324,7 @@ final class OutputDispatcher extends DataComponent {
   }
 
   private boolean canCreateLocally(ActorKey key) {
-    return cluster.isLeased()
-        && !cluster.isDraining()
-        && router.canEncode(key)
-        && kinds.canHost(key);
+    return cluster.isLeased() && !cluster.isDraining() && kinds.canHost(key);
   }
 
   private void convertKeyedPayload(Call<?> call) {

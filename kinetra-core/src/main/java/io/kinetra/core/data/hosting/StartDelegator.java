@@ -2,7 +2,6 @@ package io.kinetra.core.data.hosting;
 
 import io.kinetra.core.actor.HandOverRequest;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.placement.PlacementConfig;
@@ -58,8 +57,7 @@ final class StartDelegator extends DataComponent {
 
   /** Moves an admitted actor, whose checkpoint the heap has no room for, to a member with room. */
   void handleRejectedRestore(HostedActor actor) {
-    // Below wire version 6 no leader lists the members that would reject it too.
-    if (mayMove && cluster.getView().getWireVersion() >= WireVersions.V6) {
+    if (mayMove) {
       time.defer(() -> startMove(actor));
     }
   }

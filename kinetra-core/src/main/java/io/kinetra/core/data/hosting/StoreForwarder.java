@@ -5,7 +5,6 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.EffectResult;
 import io.kinetra.core.actor.StoreEpochLink;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -246,9 +245,7 @@ public final class StoreForwarder extends DataComponent {
   /** A node that refuses its database may know of lost saves, which a peer does not. */
   private boolean mayForward() {
     StoreEpochLink link = catalog.fencedStores.findEpochLink();
-    return cluster.getView().getWireVersion() >= WireVersions.V6
-        && link != null
-        && link.guard.findRefusal() == null;
+    return link != null && link.guard.findRefusal() == null;
   }
 
   /** Reads the epoch of the own store, unless such a read is under way. */

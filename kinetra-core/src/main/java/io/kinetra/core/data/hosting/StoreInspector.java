@@ -6,7 +6,6 @@ import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreMembership;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.ClusterContext;
 import io.kinetra.core.data.DataOutput;
 import io.kinetra.core.model.ClusterState;
@@ -30,7 +29,6 @@ final class StoreInspector {
   private final ClusterContext cluster;
   private final boolean isExclusive;
   private int generation;
-  private boolean hasViewEpochs;
   private long ownStoreId;
 
   /** The view's epoch when the latest successful inspection began. */
@@ -54,7 +52,7 @@ final class StoreInspector {
               state.generation(),
               view.getHostName(state.selfSlot()),
               view.getStoreEpoch(),
-              view.getWireVersion() >= WireVersions.V6,
+              /* hasViewEpochs= */ true,
               isExclusive));
     }
   }
@@ -62,16 +60,14 @@ final class StoreInspector {
   void handleState(ActorSystem system, ClusterState state) {
     View view = state.view();
     int newGeneration = state.generation();
-    boolean isUpgrade = !hasViewEpochs && view.getWireVersion() >= WireVersions.V6;
-    if (newGeneration == generation && !isUpgrade) {
+    if (newGeneration == generation) {
       return;
     }
     generation = newGeneration;
-    hasViewEpochs |= isUpgrade;
     StoreEpoch epoch = view.getStoreEpoch();
     if (ownStoreId == 0
         || StoreIds.canReplace(view.getStoreId(), ownStoreId)
-        || (hasViewEpochs && epoch.number() == 0)
+        || epoch.number() == 0
         || epoch.foundingId() != inspectedEpoch.foundingId()) {
       inspect(system, state, /* mayTakeOver= */ true);
     }

@@ -4,7 +4,6 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -185,9 +184,8 @@ public final class StreamWatermarks extends DataComponent {
     }
   }
 
-  /** A stamp can arrive before the view that activates its version, which starts a sweep. */
   private boolean canSend() {
-    return cluster.getState().isMember() && cluster.getView().getWireVersion() >= WireVersions.V6;
+    return cluster.getState().isMember();
   }
 
   private void sendCopies(Watermark watermark) {

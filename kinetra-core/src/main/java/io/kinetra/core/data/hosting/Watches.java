@@ -6,7 +6,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Watch;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -72,8 +71,7 @@ final class Watches extends DataComponent {
 
     void sendRequest(long requestTimeoutNanos) {
       Call<?> request = new Call<>(Call.Type.WATCH, watch.getTarget(), requestTimeoutNanos);
-      request.payload =
-          new WatchMessages.Request(watchId, isMoving && canConfirmSubscriptions()).encode();
+      request.payload = new WatchMessages.Request(watchId, isMoving).encode();
       request.caller = owner;
       request.listener = this::handleOutcome;
       pendingRequest = request;
@@ -90,7 +88,7 @@ final class Watches extends DataComponent {
 
     /** One that can be repeated ends early, because it may have followed a state that is lost. */
     private void sendRenewal() {
-      sendRequest(canConfirmSubscriptions() ? timeoutNanos : MOVE_TIMEOUT_FACTOR * timeoutNanos);
+      sendRequest(timeoutNanos);
     }
 
     void attach(int slot, Owner target) {
@@ -121,11 +119,8 @@ final class Watches extends DataComponent {
       }
     }
 
-    /** Before wire version 6 a renewal subscribes, so a late one could attach to a new actor. */
-    private boolean canRepeatRenewal(Call<?> request) {
-      return canConfirmSubscriptions()
-          ? isTransient(request) || request.outcome instanceof Outcome.Unknown
-          : isTransient(request) && time.getNowNanos() - moveNanos < timeoutNanos;
+    private static boolean canRepeatRenewal(Call<?> request) {
+      return isTransient(request) || request.outcome instanceof Outcome.Unknown;
     }
 
     private void repeatRenewal(Call<?> refused) {
@@ -214,10 +209,6 @@ final class Watches extends DataComponent {
     } else {
       attachment.terminate();
     }
-  }
-
-  private boolean canConfirmSubscriptions() {
-    return cluster.getView().getWireVersion() >= WireVersions.V6;
   }
 
   private static boolean isTransient(Call<?> request) {

@@ -4,7 +4,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -133,8 +132,7 @@ public final class Inheritances extends DataComponent {
   }
 
   private boolean isRecoveredFrom(View earlier) {
-    return earlier.getWireVersion() >= WireVersions.V6
-        && cluster.getView().getWireVersion() >= WireVersions.V6
+    return earlier.getNumber() > 0
         && earlier.getStoreEpoch().foundingId() != cluster.getView().getStoreEpoch().foundingId();
   }
 

@@ -227,15 +227,11 @@ final class RetainedCopies extends DataComponent {
     return null;
   }
 
-  /**
-   * Wire version 4 has no reservations, and only the store confirms in it. A host keeps the row
-   * complete while a holder lacks the kind.
-   */
+  /** A host keeps the row complete while a holder lacks the kind. */
   private boolean isUsable(RetainedCopy copy) {
     FinalState state = copy.finalState;
     boolean canStart =
-        cluster.getView().getWireVersion() >= WireVersions.V6
-            && owner.canHost(copy.getKey())
+        owner.canHost(copy.getKey())
             && (state == null || state.clusterId() == cluster.getState().clusterId());
     if (state != null && !canStart) {
       unusableStates.add(state);

@@ -1,7 +1,6 @@
 package io.kinetra.core.data.link;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.model.ClusterState;
@@ -129,7 +128,7 @@ final class DatagramSender {
 
   /** Tests from time to time whether the path of a link with bursts carries jumbo datagrams. */
   void probeJumboIfDue(long nowNanos, Link link) {
-    if (link.condition != null || table.getState().view().getWireVersion() < WireVersions.V6) {
+    if (link.condition != null) {
       return;
     }
     link.jumbo = link.jumbo == null ? new JumboPath() : link.jumbo;

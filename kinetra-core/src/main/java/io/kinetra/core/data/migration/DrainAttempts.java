@@ -208,8 +208,7 @@ final class DrainAttempts extends DataComponent {
 
   private Mode selectMode(ActorKey key, History history) {
     if (drain.isClusterStopping()) {
-      // The peers may stay after all, so the states that this discards are reported.
-      return peers.hasUndecidedPeer() ? Mode.SHUT_DOWN_WITHOUT_HOST : Mode.SHUT_DOWN_WITH_CLUSTER;
+      return Mode.SHUT_DOWN_WITH_CLUSTER;
     }
     return isAwaitingFailedDrain()
             || peers.isLostSince(time.getNowNanos() - timeouts.getHostWaitNanos())

@@ -5,7 +5,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.registry.Directory;
@@ -217,11 +216,7 @@ public final class InboundMigrations extends DataComponent {
           .forEach(moved -> messages.add(new BufferedMessage(moved, time.getNowNanos())));
       InboundMigration migration =
           new InboundMigration(message.state(), message.watermarks(), messages, listener);
-      // Under version 4 no offer says whether its sender must stop.
-      migration.isLastOffer =
-          cluster.getView().getWireVersion() < WireVersions.V6
-              ? cluster.getView().isDraining(slot)
-              : message.isLastOffer();
+      migration.isLastOffer = message.isLastOffer();
       migration.mustKeepState = mustKeepState;
       migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;

@@ -1,6 +1,5 @@
 package io.kinetra.core.data.migration;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -19,7 +18,6 @@ final class StayingPeers extends DataComponent {
 
   private boolean hasCommandedPeer;
   private boolean hasForcedPeer;
-  private boolean hasUndecidedPeer;
 
   StayingPeers(DataContext context, NodeAddress selfAddress) {
     super(context);
@@ -31,10 +29,7 @@ final class StayingPeers extends DataComponent {
     View view = cluster.getView();
     IntList peers = view.listSlots(slot -> view.isDraining(slot) && slot != cluster.getSelfSlot());
     hasCommandedPeer = peers.intStream().anyMatch(view::isDrainCommanded);
-    hasForcedPeer =
-        view.getWireVersion() >= WireVersions.V6
-            && !peers.intStream().allMatch(view::isDrainCommanded);
-    hasUndecidedPeer = view.getWireVersion() < WireVersions.V6 && !peers.isEmpty();
+    hasForcedPeer = !peers.intStream().allMatch(view::isDrainCommanded);
     IntList earlierPeers = listSlots(previous.getView());
     if (!listSlots(cluster.getView()).isEmpty()) {
       lossNanos = NEVER;
@@ -54,14 +49,8 @@ final class StayingPeers extends DataComponent {
     return hasCommandedPeer;
   }
 
-  /** Under wire version 4 no drain is known to be forced. */
   boolean hasForcedPeer() {
     return hasForcedPeer;
-  }
-
-  /** Returns whether another member drains, and the view does not say how. */
-  boolean hasUndecidedPeer() {
-    return hasUndecidedPeer;
   }
 
   boolean isLostSince(long sinceNanos) {

@@ -2,7 +2,6 @@ package io.kinetra.core.data.placement;
 
 import io.kinetra.api.ActorRef;
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -126,7 +125,7 @@ public final class StartPlacer extends DataComponent {
       return;
     }
     View view = cluster.getView();
-    if (isGroupingRestarts && view.getWireVersion() >= WireVersions.V6) {
+    if (isGroupingRestarts) {
       // One failure may take several views.
       boolean isContinued = time.getNowNanos() < lossNanos + RESTART_PERIOD_NANOS;
       long token = ViewNumbers.toLowestToken(view.getNumber());

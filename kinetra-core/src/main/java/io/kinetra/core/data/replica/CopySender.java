@@ -1,7 +1,6 @@
 package io.kinetra.core.data.replica;
 
 import io.kinetra.core.codec.ActorKey;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.model.AckLevel;
@@ -202,7 +201,7 @@ public final class CopySender extends DataComponent {
       }
     } else if (changer != null) {
       changer.handleView();
-    } else if (isEnabled() && cluster.getView().getWireVersion() >= WireVersions.V6) {
+    } else if (isEnabled()) {
       changer = new PairChanger(context, copies, listHostedKindNames(), isStoreComplete);
     }
   }

@@ -6,7 +6,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
@@ -141,11 +140,6 @@ public final class Router extends DataComponent {
         && cluster.getView().getProfile(cluster.getSelfSlot()).core().index() > 0;
   }
 
-  /** Returns whether every member can read {@code key}. */
-  public boolean canEncode(ActorKey key) {
-    return !key.hasLongName() || isVersion6Active();
-  }
-
   /** Returns whether code outside actors awaits the outcome of a request. */
   public boolean hasPendingNodeRequest() {
     return !requests.findAll(request -> request.caller == null).isEmpty();
@@ -258,8 +252,7 @@ public final class Router extends DataComponent {
     if (requests.getCount() >= maxPendingCount
         || !cluster.isLeased()
         || outputs.isLeaving()
-        || routeChanges.contains(key)
-        || ((stamp != null || key.hasLongName()) && !isVersion6Active())) {
+        || routeChanges.contains(key)) {
       return -1;
     }
     int slot = routes.findSettledSlot(key);
@@ -290,10 +283,6 @@ public final class Router extends DataComponent {
     } else {
       requests.completeAsUnknown(request, "the host or the caller left the view");
     }
-  }
-
-  private boolean isVersion6Active() {
-    return cluster.getView().getWireVersion() >= WireVersions.V6;
   }
 
   int getTimeoutMillis(@Nullable Call<?> request) {
@@ -339,11 +328,6 @@ public final class Router extends DataComponent {
     }
   }
 
-  /** Before wire version 6 a stamp is dropped, which a numbered input must not be. */
-  private boolean canEncode(@Nullable StreamStamp stamp) {
-    return stamp == null || stamp.input() == null || isVersion6Active();
-  }
-
   /** Sends or holds one message; returns null, or the reason why it did neither. */
   private @Nullable Refusal submit(
       DataMessageType type,
@@ -353,13 +337,10 @@ public final class Router extends DataComponent {
       @Nullable ActorKey source,
       int callerFlags,
       @Nullable Call<?> request) {
-    if (!cluster.isLeased() || outputs.isLeaving() || !canEncode(stamp)) {
+    if (!cluster.isLeased() || outputs.isLeaving()) {
       return Refusal.UNAVAILABLE;
     }
     ActorKey key = target.key();
-    if (!canEncode(key)) {
-      return Refusal.MALFORMED;
-    }
     int slot = selectSlot(key, type == DataMessageType.CREATE, callerFlags);
     if (slot >= 0 && cluster.isMarkedDead(slot)) {
       return Refusal.UNAVAILABLE;
@@ -377,7 +358,7 @@ public final class Router extends DataComponent {
             target.pinnedToken(),
             key,
             payload,
-            isVersion6Active() ? stamp : null);
+            stamp);
     Refusal refusal;
     if (slot < 0) {
       refusal = routeChanges.hold(envelope, OutputLog.getSourceId(source));

@@ -164,32 +164,12 @@ class DeclaredDeadTest {
     ControlCluster cluster = recoverBesideAQuorum(1);
     cluster.get(1).crash();
     cluster.rules.clear();
-    cluster.config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
+    cluster.config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "6");
 
     cluster.start(2, new byte[0]);
     cluster.runFor(15 * SECOND);
 
     assertThat(cluster.get(2).getStatus().blocker().reason())
         .isEqualTo(Blocker.Reason.WIRE_VERSION);
-  }
-
-  @Test
-  void storesAndSendsNothingNewUnderWireVersion4() {
-    ControlCluster cluster =
-        new ControlCluster(1, 3, Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4")).form();
-    cluster.runFor(SECOND);
-    byte[] oldHint = cluster.get(2).hint;
-    cluster.listRunning().forEach(ControlProcess::crash);
-    cluster.config = Config.DEFAULT;
-    restartWithOwnDisk(cluster, IntStream.of(0));
-    cluster.runFor(5 * SECOND);
-
-    cluster.get(0).confirmRecovery();
-    cluster.waitUntilConverged(8 * SECOND);
-    cluster.config = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
-    cluster.start(2, oldHint);
-
-    cluster.waitUntilConverged(8 * SECOND);
-    assertThat(cluster.storedHints).allMatch(stored -> StoredState.getFormat(stored.hint()) == 2);
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.config.TimeoutConfig;
 import io.kinetra.core.config.Timeouts;
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.PauseSetting;
@@ -225,22 +224,5 @@ class MaxPauseTest {
     IntStream.range(0, 3).forEach(index -> cluster.start(index, cluster.get(index).hint));
 
     waitForMaxPause(cluster, expectedMillis);
-  }
-
-  @Test
-  void appliesTheKeyOnlyOnceWireVersion6IsActive() {
-    ControlCluster cluster =
-        new ControlCluster(1, 3, FAST.with(ControlConfig.MAX_WIRE_VERSION, "4")).form();
-    cluster.config = FAST;
-    for (int index = 0; index < 3; index++) {
-      cluster.start(index, cluster.get(index).hint);
-      cluster.runFor(SECOND);
-      cluster.waitUntilConverged(10 * SECOND);
-    }
-    assertThat(getSetting(cluster.get(0))).isEqualTo(PauseSetting.NONE);
-
-    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(6));
-
-    waitForMaxPause(cluster, 300);
   }
 }

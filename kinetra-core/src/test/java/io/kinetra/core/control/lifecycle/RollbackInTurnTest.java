@@ -41,7 +41,7 @@ class RollbackInTurnTest {
   }
 
   @ParameterizedTest(name = "nodeCount={0} wireVersion={1}")
-  @CsvSource({"2,6", "3,6", "2,4", "3,4"})
+  @CsvSource({"2,6", "3,6", "2,7", "3,7"})
   void raisesEveryGenerationAfterThreeRoundsOfRollbacks(int nodeCount, String wireVersion) {
     ControlCluster cluster =
         new ControlCluster(

@@ -9,8 +9,6 @@ import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.Core;
 import io.kinetra.core.model.MemberProfile;
-import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.View;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -164,31 +162,6 @@ class VoterTest {
 
     cluster.waitUntilConverged(20 * SECOND);
     assertThat(cluster.get(0).getState().view().getVoters().getCount()).isEqualTo(3);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void takesTheVotesOfGatewaysOnlyWhenWireVersion6IsActivated(long seed) {
-    Config oldBuild = Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4");
-    ControlCluster cluster = createCluster(seed, 7, oldBuild, index -> index >= 4).form();
-    cluster.config = Config.DEFAULT;
-    for (int index = 0; index < cluster.size(); index++) {
-      cluster.start(index, cluster.get(index).hint);
-      cluster.runFor(SECOND);
-      cluster.waitUntilConverged(10 * SECOND);
-    }
-    cluster.runFor(10 * SECOND);
-    NodeAddress gateway = ControlCluster.getAddress(0);
-    assertThat(cluster.get(6).getStatus().proposer()).isEqualTo(gateway);
-    assertThat(cluster.get(6).getState().view().getVoters().getCount()).isEqualTo(7);
-
-    cluster.get(6).submit(new ControlCommand.RaiseWireVersion(WireVersions.V6));
-    cluster.runFor(5 * SECOND);
-
-    View view = cluster.get(6).getState().view();
-    assertThat(view.getVoters().getCount()).isEqualTo(3);
-    assertThat(view.isVoter(view.findSlot(cluster.get(0).getStatus().proposer()))).isTrue();
-    assertSurvivesCrash(cluster, index -> index < 4);
   }
 
   @ParameterizedTest(name = "nodeCount={0} readOnlyCount={1}")

@@ -4,9 +4,7 @@ import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.config.Config;
-import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.ShardTable;
-import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
@@ -66,24 +64,6 @@ class ZoneTest {
     cluster.waitUntilConverged(10 * SECOND);
 
     assertZones(cluster, index -> index == 4 ? "other" : getZone(index));
-  }
-
-  @Test
-  void recordsTheZonesOfAnUpgradedClusterWithoutAnotherRestart() {
-    ControlCluster cluster = formCluster(Config.DEFAULT.with(ControlConfig.MAX_WIRE_VERSION, "4"));
-    cluster.config = Config.DEFAULT;
-    for (int index = 0; index < cluster.size(); index++) {
-      cluster.start(index, cluster.get(index).hint);
-      cluster.waitUntilConverged(10 * SECOND);
-    }
-    assertZones(cluster, index -> "");
-
-    cluster.get(0).submit(new ControlCommand.RaiseWireVersion(6));
-    cluster.runFor(5 * SECOND);
-    cluster.start(4, new byte[0]);
-    cluster.waitUntilConverged(10 * SECOND);
-
-    assertZones(cluster, ZoneTest::getZone);
   }
 
   @Test

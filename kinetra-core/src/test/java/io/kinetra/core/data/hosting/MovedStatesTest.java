@@ -3,7 +3,6 @@ package io.kinetra.core.data.hosting;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.actor.StateTypes;
-import io.kinetra.core.codec.WireVersions;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -38,9 +37,16 @@ class MovedStatesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {TYPED, KEPT, BASE64, HAND_WRITTEN})
-  void writesVersion4AsItWasRead(String digits) {
-    assertThat(HEX.formatHex(MovedStates.encodeContent(decodeContent(digits), WireVersions.OLDEST)))
-        .isEqualTo(digits);
+  void keepsAStateOfVersion4WhenItIsWrittenAgain(String digits) {
+    MovedStates.Content content = decodeContent(digits);
+
+    MovedStates.Content rewritten = MovedStates.decodeContent(MovedStates.encodeContent(content));
+
+    assertThat(rewritten.claim()).isEqualTo(content.claim());
+    assertThat(rewritten.state()).isEqualTo(content.state());
+    assertThat(rewritten.types().isTyped()).isEqualTo(content.types().isTyped());
+    assertThat(rewritten.types().senderSchema()).isEqualTo(content.types().senderSchema());
+    assertThat(listSchemas(rewritten)).isEqualTo(listSchemas(content));
   }
 
   @Test
@@ -85,8 +91,7 @@ class MovedStatesTest {
             HEX.parseHex(VALUE));
     String digits = "00" + "0100" + "01015716" + WALLET + "010000" + "0107" + "00" + VALUE;
 
-    assertThat(HEX.formatHex(MovedStates.encodeContent(content, WireVersions.V6)))
-        .isEqualTo(digits);
+    assertThat(HEX.formatHex(MovedStates.encodeContent(content))).isEqualTo(digits);
     assertThat(decodeContent(digits)).usingRecursiveComparison().isEqualTo(content);
   }
 }
