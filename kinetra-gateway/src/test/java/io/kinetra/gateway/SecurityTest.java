@@ -297,6 +297,19 @@ class SecurityTest {
     return new TestGateway(node, Gateway.builder().config(config));
   }
 
+  /** These are the bytes that nginx sends for a {@code proxy_pass} without further directives. */
+  @Test
+  void refusesTheRequestOfAProxyThatAddsNoHeaderButSpeaksHttp10() throws Exception {
+    TestGateway gateway = startWithoutTokens();
+    gateway.createRoom("a");
+
+    assertThat(
+            gateway.sendRaw(
+                "POST /v1/actors/room/a/name HTTP/1.0\r\nHost: 127.0.0.1:7402\r\n"
+                    + "Connection: close\r\nKinetra-Player: ann\r\n\r\n"))
+        .contains(" 403 ", "gateway.token_key_file");
+  }
+
   @Test
   void refusesForwardedRequestsOnlyWithoutTokens() throws Exception {
     List<String> headers =

@@ -147,17 +147,23 @@ public final class Authenticator {
   }
 
   /**
-   * Refuses forwarded requests without tokens. A reverse proxy makes a remote client look local.
+   * Refuses forwarded requests without tokens. A reverse proxy makes a remote client look local. By
+   * default nginx adds no header of a proxy, but sends HTTP/1.0 with a Connection header.
    */
-  public void checkHeaderNames(Iterable<Map.Entry<String, String>> headers) {
+  public void checkNoProxy(boolean isHttp10, Iterable<Map.Entry<String, String>> headers) {
     if (requiresTokens()) {
       return;
     }
     for (Map.Entry<String, String> header : headers) {
-      if (PROXY_HEADER.matcher(header.getKey()).matches()) {
+      if (PROXY_HEADER.matcher(header.getKey()).matches()
+          || (isHttp10
+              && header.getKey().equalsIgnoreCase("connection")
+              && header.getValue().equalsIgnoreCase("close"))) {
         throw new RefusedException(
             Reason.FORBIDDEN,
-            "without gateway.token_key_file, a request must not come through a proxy; it has the header "
+            "without gateway.token_key_file, a request must not come through a proxy; it has "
+                + (isHttp10 ? "HTTP/1.0 and " : "")
+                + "the header "
                 + header.getKey());
       }
     }

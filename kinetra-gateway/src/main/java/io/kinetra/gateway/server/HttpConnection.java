@@ -213,7 +213,8 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           "the limit is " + gateway.limits.maxConnectionCount() + " connections");
     }
     if (!isMonitoringPort) {
-      gateway.authenticator.checkHeaderNames(request.headers());
+      gateway.authenticator.checkNoProxy(
+          request.protocolVersion().equals(HttpVersion.HTTP_1_0), request.headers());
       gateway.authenticator.checkAuthority(target.authority());
       gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
     } else if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
