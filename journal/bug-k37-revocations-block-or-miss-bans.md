@@ -25,8 +25,12 @@ No message or stored type has changed: an unsaved gateway is named among the sus
 
 ## A `Disconnect` missed a JSON client between two gateways
 
-That protocol had no ticket. The result of `hello` now has one, which the next `hello` returns, as the served client of 0.3.0 does. A client that does not return it
-cannot be told from a new login, and still needs a ban.
+That protocol had no ticket. The result of `hello` now has one, which the next `hello` returns, as the served client of 0.3.0 does. A `hello` with an `epoch` above 0
+and no ticket is a reconnect from an unknown time, so a `Disconnect` of the last 2 minutes refuses it (`RevocationTest.disconnectsAJsonClientThatReconnectsWithoutItsTicket`).
+That also stops such a client if it began after the `Disconnect`, and reconnects within those minutes.
+
+A `hello` with neither cannot be stopped without a ban. It has the bytes of a new login, which a `Disconnect` without a ban must admit: take one run in which the
+old client reconnects, and one in which it ends and a new one starts with the same token. The gateways read the same in both.
 
 ## Test
 
@@ -42,5 +46,8 @@ The new test runs a real follower, and requires that it has stopped when the ans
 - A gateway that has joined during an outage serves no player while the actor is unreachable. If the actor's host crashes, that lasts until the database returns.
 - Disconnections without a ban are limited to about 7,000 in 2 minutes. That was 15,000 without any ban, and 3,800 beside a full list of bans.
 
-**Open.** A second, model-run review found that these tests had gained a saved revocation in their setup. If only a read has preceded the outage, the actor refuses reads during it,
-and a gateway that joins does not serve within 30 s. `UnsavedRevocationOutageTest` runs every case with that setup, four of them as further expected failures.
+## A list that had never been saved
+
+A second, model-run review found that these tests had gained a saved revocation in their setup. If only a read had preceded the outage, the first registration was a `persist`,
+which held every reply, so a gateway that joined did not serve. The activation now persists the initial state at its start, directly after the load that has reached the store.
+`UnsavedRevocationOutageTest` runs every case with that setup; four were expected failures. It costs one write in a new cluster.

@@ -18,6 +18,10 @@
 
 An independent, model-run test found both. In each, a banned player's connection continued.
 
-**Reused versions.** A successor of 0.4.0 continues from the stored version, so it reused unsaved ones, and gateways skipped an answered ban. The stored version is now 2^20 above the published one, and each activation starts from the stored one (`RevocationVersionTest`). The format is unchanged. A move now costs one background write too. If that write fails until the new host crashes, a successor of 0.4.0 can still reuse versions; a new gateway then enforces bans by the next rule, and one of 0.4.0 does not.
+**Reused versions.** A successor of 0.4.0 continues from the stored version, so it reused unsaved ones, and gateways skipped an answered ban. The stored version is now an upper bound on the published ones, which only a `persist` raises, by 2^20 (`RevocationVersionTest`). The format is unchanged.
+
+The first fix raised that bound after a move with a background write, and published above the stored one meanwhile. If the write failed until the new host crashed, a successor of 0.4.0 still reused versions.
+A moved activation now raises the bound once a write has succeeded. Until then requests wait, and are refused as `UNAVAILABLE` if it fails; a one-way message persists at once, since nobody repeats it.
+So after a move within an outage, a revocation takes effect only when the store returns, and a one-way one keeps joining gateways waiting until then. An actor cannot read the wire version, so this cost stays after `cluster upgrade`.
 
 **A restored ban.** A crash lost an unsaved `LiftBan`, and the ban returned below the gateway's applied version. Whenever a gateway replaces its list, it now disconnects every player with an active ban, whatever the versions (`RevocationRestoreTest`).

@@ -41,26 +41,32 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   /** A reply that is owed delays a move of this actor. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
-  /**
-   * A crash loses unsaved versions that gateways and tickets may have, so none of them is reused.
-   */
+  /** A restored database may lack the reservations of some activations. */
   private static final long SKIPPED_VERSION_COUNT = 1L << 28;
 
   /**
-   * The state's version exceeds the published one by this, because a successor of release 0.4.0
-   * skips no versions.
+   * The state's version is a persisted upper bound on the published ones, which this raises. Every
+   * successor, also of release 0.4.0, continues from it, and so reuses no version.
    */
   private static final long RESERVED_VERSION_COUNT = 1L << 20;
 
   private static final Duration SAVE_RETRY_DELAY = Duration.ofSeconds(1);
   private static final int MAX_NAMED_GATEWAY_COUNT = 64;
+  private static final int MAX_REPORTED_ADDRESS_COUNT = 8;
+  private static final int MAX_DEFERRED_REQUEST_COUNT = 10_000;
 
   private record PendingReply(long version, Reply<Entries> reply, Cancellable timer) {}
+
+  private record DeferredRequest(Revocations.Revocation revocation, Reply<Entries> reply) {}
+
+  /** They wait for a reservation of versions, which needs the store. */
+  private final Queue<DeferredRequest> deferredRequests = new ArrayDeque<>();
 
   private final Map<GatewayId, Long> confirmedVersions = new LinkedHashMap<>();
   private final Queue<PendingReply> pendingReplies = new ArrayDeque<>();
   private final Set<GatewayId> savedGateways = new LinkedHashSet<>();
   private Cancellable saveTimer = () -> {};
+  private long publishedVersion;
   private long savedVersion;
 
   /** False while a gateway that only an earlier activation knew may still serve players. */
@@ -69,19 +75,18 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   @Override
   public void onStart(DurableContext<Entries, Command, Entries> context, StartReason reason) {
     Entries state = context.getState();
-    if (reason == StartReason.MIGRATED) {
-      if (state.version() > 0) {
-        // A predecessor of release 0.4.0 has published the state's own version.
-        context.setState(createState(state.version(), state.entries(), state.gateways()));
-      }
-      saveUntilDurable(context);
-    } else {
+    publishedVersion = state.version();
+    if (reason != StartReason.MIGRATED) {
       savedGateways.addAll(state.gateways());
-      if (state.version() > 0) {
-        context.persist(
-            createState(
-                state.version() + SKIPPED_VERSION_COUNT, state.entries(), state.gateways()));
-      }
+    }
+    // A load has just reached the store, but a move may be within an outage. The initial state is
+    // replaced at once, so that it shows that no gateway has an unsaved registration.
+    if (reason != StartReason.MIGRATED || state.version() == 0) {
+      publishedVersion += state.version() == 0 ? 1 : SKIPPED_VERSION_COUNT;
+      reserveVersions(context);
+    }
+    if (reason == StartReason.MIGRATED) {
+      saveUntilDurable(context);
     }
     knowsAllGateways = state.version() == 0 && state.gateways().isEmpty();
     if (!knowsAllGateways) {
@@ -94,13 +99,11 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     }
   }
 
-  private static Entries createState(
-      long publishedVersion, List<Entry> entries, List<GatewayId> gateways) {
-    return new Entries(publishedVersion + RESERVED_VERSION_COUNT, entries, gateways);
-  }
-
-  private static long getPublishedVersion(Entries state) {
-    return state.version() == 0 ? 0 : state.version() - RESERVED_VERSION_COUNT;
+  /** It holds all outputs while the store is down, also the replies to joining gateways. */
+  private void reserveVersions(DurableContext<Entries, Command, Entries> context) {
+    Entries state = context.getState();
+    context.persist(
+        new Entries(publishedVersion + RESERVED_VERSION_COUNT, state.entries(), state.gateways()));
   }
 
   @Override
@@ -110,13 +113,43 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       Entries state = context.getState();
       reply.send(
           new Entries(
-              getPublishedVersion(state),
-              read.includesEntries() ? state.entries() : List.of(),
-              List.of()));
+              publishedVersion, read.includesEntries() ? state.entries() : List.of(), List.of()));
     } else if (command instanceof Confirm confirm) {
       handleConfirm(context, confirm, reply);
     } else {
-      addRevocation(context, (Revocations.Revocation) command, reply);
+      handleRevocation(context, (Revocations.Revocation) command, reply);
+    }
+  }
+
+  /** A one-way message has no caller to repeat it, so it must enter the state. */
+  private void handleRevocation(
+      DurableContext<Entries, Command, Entries> context,
+      Revocations.Revocation revocation,
+      Reply<Entries> reply) {
+    if (publishedVersion < context.getState().version() || !reply.isRequest()) {
+      addDeferredRequests(context);
+      addRevocation(context, revocation, reply);
+    } else if (deferredRequests.size() < MAX_DEFERRED_REQUEST_COUNT) {
+      deferredRequests.add(new DeferredRequest(revocation, reply));
+    } else {
+      reply.refuse(Refusal.OVERLOADED, "too many revocations wait for the store");
+    }
+  }
+
+  /** Reserves versions if none is left. */
+  private void addDeferredRequests(DurableContext<Entries, Command, Entries> context) {
+    if (publishedVersion == context.getState().version()) {
+      reserveVersions(context);
+    }
+    while (!deferredRequests.isEmpty()) {
+      DeferredRequest request = deferredRequests.remove();
+      addRevocation(context, request.revocation(), request.reply());
+    }
+  }
+
+  private void refuseDeferredRequests() {
+    while (!deferredRequests.isEmpty()) {
+      deferredRequests.remove().reply().refuse(Refusal.UNAVAILABLE, "the store is down");
     }
   }
 
@@ -125,7 +158,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       Revocations.Revocation revocation,
       Reply<Entries> reply) {
     Entries state = context.getState();
-    Entry added = new Entry(getPublishedVersion(state) + 1, context.getWallTime(), revocation);
+    Entry added = new Entry(publishedVersion + 1, context.getWallTime(), revocation);
     List<Entry> entries = new ArrayList<>(state.entries());
     if (revocation instanceof Revocations.LiftBan lift) {
       // The ban goes at once, because it would outlast the entry that lifts it.
@@ -146,13 +179,9 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       reply.refuse(Refusal.OVERLOADED, "the list is full with entry count=" + entries.size());
       return;
     }
-    Entries changed = createState(added.version(), entries, state.gateways());
-    if (state.version() == 0) {
-      context.persist(changed); // A successor skips no versions after the initial state.
-    } else {
-      // A persist would hold the replies to joining gateways while the store is down.
-      context.setState(changed);
-    }
+    publishedVersion = added.version();
+    // A persist would hold the replies to joining gateways while the store is down.
+    context.setState(new Entries(state.version(), entries, state.gateways()));
     saveUntilDurable(context);
     context.publish(new Entries(added.version(), List.of(added), List.of()));
     if (reply.isRequest()) {
@@ -172,7 +201,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         ? state.gateways().stream()
             .mapToLong(gateway -> confirmedVersions.getOrDefault(gateway, 0L))
             .min()
-            .orElse(getPublishedVersion(state))
+            .orElse(publishedVersion)
         : 0;
   }
 
@@ -193,23 +222,19 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         gateways.add(confirm.gateway());
       }
       gateways.removeAll(confirm.endedGateways());
-      confirm.endedGateways().forEach(confirmedVersions::remove);
-      if (state.version() == 0) {
-        // So the initial state shows that no gateway has an unsaved registration.
-        state = createState(1, state.entries(), gateways);
-        context.persist(state);
-        context.publish(new Entries(1, List.of(), List.of()));
-      } else {
-        state = new Entries(state.version(), state.entries(), gateways);
-        // A gateway must be able to start while the store is down, which also stops revocations.
-        context.setState(state);
+      if (confirm.gateway().generation() == Revocations.ANY_GENERATION) {
+        gateways.removeIf(gateway -> gateway.nodeAddress().equals(confirm.gateway().nodeAddress()));
       }
+      confirmedVersions.keySet().retainAll(new LinkedHashSet<>(gateways));
+      state = new Entries(state.version(), state.entries(), gateways);
+      // A gateway must be able to start while the store is down, which also stops revocations.
+      context.setState(state);
       saveUntilDurable(context);
     }
     sendConfirmedReplies(state);
     // A new gateway checks the others too, so that ended ones go without any revocation.
     List<GatewayId> suspects =
-        isNew ? state.gateways() : listLaggingGateways(state, getPublishedVersion(state));
+        isNew ? state.gateways() : listLaggingGateways(state, publishedVersion);
     int firstIndex =
         context.getRandom().nextInt(Math.max(1, suspects.size() - MAX_NAMED_GATEWAY_COUNT + 1));
     List<GatewayId> namedGateways =
@@ -218,22 +243,25 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     if (!savedGateways.contains(confirm.gateway())) {
       namedGateways.add(confirm.gateway());
     }
-    reply.send(new Entries(getPublishedVersion(state), List.of(), namedGateways));
+    reply.send(new Entries(publishedVersion, List.of(), namedGateways));
   }
 
   /** A successor waits only for the gateways in the store, so a failed write is repeated. */
   private void saveUntilDurable(DurableContext<Entries, Command, Entries> context) {
     Entries saved = context.getState();
+    long version = publishedVersion;
     context.saveInBackground(
         failure -> {
           if (failure.isPresent()) {
             saveTimer.cancel();
             saveTimer = context.schedule(SAVE_RETRY_DELAY, () -> saveUntilDurable(context));
+            refuseDeferredRequests();
           } else {
-            savedVersion = Math.max(savedVersion, getPublishedVersion(saved));
+            savedVersion = Math.max(savedVersion, version);
             savedGateways.addAll(saved.gateways());
             savedGateways.retainAll(new LinkedHashSet<>(context.getState().gateways()));
             sendConfirmedReplies(context.getState());
+            addDeferredRequests(context);
           }
         });
   }
@@ -255,12 +283,19 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
 
   private void failOldestReply(DurableContext<Entries, Command, Entries> context) {
     PendingReply pending = pendingReplies.remove();
+    List<GatewayId> gateways = listLaggingGateways(context.getState(), pending.version());
     pending
         .reply()
         .fail(
             pending.version() > savedVersion
                 ? "the store has not saved the revocation yet"
                 : "the revocation is saved, but lacks the confirmation of gateway count="
-                    + listLaggingGateways(context.getState(), pending.version()).size());
+                    + gateways.size()
+                    + ", at "
+                    + gateways.stream()
+                        .map(GatewayId::nodeAddress)
+                        .distinct()
+                        .limit(MAX_REPORTED_ADDRESS_COUNT)
+                        .toList());
   }
 }

@@ -5,6 +5,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Service;
+import io.kinetra.core.model.NodeAddress;
 import io.kinetra.store.DurableKind;
 import java.time.Duration;
 import java.time.Instant;
@@ -43,6 +44,9 @@ public final class Revocations {
    */
   public static final Duration UNSAVED_REGISTRATION_LEASE = Duration.ofSeconds(1);
 
+  /** In a {@link Confirm}, it ends every gateway of its address. No member has it. */
+  static final int ANY_GENERATION = 0;
+
   private static final int ENTRY_OVERHEAD = 32;
 
   /** Shows a node's gateway that it must follow the revocations. */
@@ -58,6 +62,19 @@ public final class Revocations {
   /** Returns whether the node that has {@code services} was configured. */
   public static boolean isConfigured(List<Service> services) {
     return services.contains(MARKER);
+  }
+
+  /**
+   * Returns the message which states that the node at {@code nodeAddress} has stopped. Under the
+   * {@code available} policy an evicted node may serve another side, so no revocation is answered
+   * until it has returned or this message has been sent.
+   *
+   * @throws IllegalArgumentException if {@code nodeAddress} is no {@code IP:PORT}
+   */
+  public static Command createForgetGateway(String nodeAddress) {
+    GatewayId id =
+        new GatewayId(NodeAddress.parse(nodeAddress).toString(), ANY_GENERATION, /* instance= */ 0);
+    return new Confirm(id, 0, List.of(id));
   }
 
   /** A message to {@link #REF}. */

@@ -20,6 +20,8 @@ final class RevocationRoute {
 
   record RevokeGrantBody(String player, Optional<String> actor) {}
 
+  record ForgetGatewayBody(String node) {}
+
   private RevocationRoute() {}
 
   static Route<?, ?> build() {
@@ -41,12 +43,16 @@ final class RevocationRoute {
             (call, body) ->
                 checkCall(
                     call, new Revocations.RevokeGrant(body.player(), body.actor().orElse(""))))
+        .addJsonMethod(
+            "forget_gateway",
+            ForgetGatewayBody.class,
+            (call, body) -> checkCall(call, Revocations.createForgetGateway(body.node())))
         .renderWith(entries -> Map.of())
         .build();
   }
 
   /** The wildcard of a service's token does not suffice. */
-  private static Revocations.Command checkCall(RouteCall call, Revocations.Revocation revocation) {
+  private static Revocations.Command checkCall(RouteCall call, Revocations.Command command) {
     Caller caller = call.caller();
     if (caller.role() != Caller.Role.ADMIN
         && !(caller.role() == Caller.Role.SERVICE
@@ -59,6 +65,6 @@ final class RevocationRoute {
     if (!call.actorName().equals(Revocations.REF.getName())) {
       throw new RefusedException(Reason.NOT_FOUND, "the only actor is " + Revocations.REF);
     }
-    return revocation;
+    return command;
   }
 }

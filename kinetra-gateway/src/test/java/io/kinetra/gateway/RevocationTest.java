@@ -168,6 +168,20 @@ class RevocationTest implements GatewayApplication {
   }
 
   @Test
+  void disconnectsAJsonClientThatReconnectsWithoutItsTicket() throws Exception {
+    String hello = "'player':'ann','stream':'a','epoch':";
+    first.openWebSocket(hello + 0).abort();
+    first.openWebSocket(hello + 1).abort();
+
+    revoke(new Revocations.Disconnect("ann", "logged in elsewhere", Duration.ZERO));
+
+    assertThat(first.openWebSocket().request("'op':'hello'," + hello + 2).path("reason").asText())
+        .isEqualTo("forbidden");
+    first.openWebSocket("'player':'ann','stream':'b','epoch':0");
+    first.openWebSocket("'player':'bob','stream':'c','epoch':1");
+  }
+
+  @Test
   void letsAClientResumeThatBeganAfterTheDisconnection() throws Exception {
     TestGateway second = startGateway(1, CONFIG);
     revoke(new Revocations.Disconnect("ann", "", Duration.ZERO));
@@ -218,6 +232,11 @@ class RevocationTest implements GatewayApplication {
     assertThat(admin.send(request.replace("/all/", "/other/"), body).status()).isEqualTo(404);
     assertThat(admin.send(request, body.replace("60", "-1")).status()).isEqualTo(400);
     assertThat(lookUpRoom(first, "ann")).isEqualTo(404);
+    String forget = request.replace("disconnect", "forget_gateway");
+    String node = "{\"node\":\"10.0.0.9:7400\"}";
+    assertThat(admin.send(forget, node, "Kinetra-Player", "bob").status()).isEqualTo(403);
+    assertThat(admin.send(forget, node.replace("10.0.0.9", "x")).status()).isEqualTo(400);
+    assertThat(admin.send(forget, node).status()).isEqualTo(200);
     assertThat(admin.send(request, body).status()).isEqualTo(200);
     waitUntil(() -> lookUpRoom(first, "ann") == 403);
   }

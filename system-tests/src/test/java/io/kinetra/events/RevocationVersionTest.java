@@ -14,11 +14,15 @@ import io.kinetra.store.DurableActor;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A successor of release 0.4.0 continues from the stored version. */
 class RevocationVersionTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   private final InMemoryCheckpointStore rows = new InMemoryCheckpointStore();
   private boolean isStoreDown;
   private boolean isSuccessor;
@@ -90,9 +94,98 @@ class RevocationVersionTest {
     }
   }
 
+  @Test
+  void publishesNoVersionAboveTheStoredOneAfterAMoveInAnOutage() {
+    try (SimulatedCluster cluster = startClusterInOutage()) {
+      drainHost(cluster);
+      cluster.ask(findCaller(cluster), list, new Revocations.LiftBan("bob"));
+      int caller = findCaller(cluster);
+      long publishedVersion = readVersion(cluster, caller);
+
+      isSuccessor = true;
+      cluster.crash(findHost(cluster));
+      isStoreDown = false;
+      cluster.runFor(TIMEOUT);
+
+      assertThat(readVersion(cluster, caller)).isGreaterThanOrEqualTo(publishedVersion);
+    }
+  }
+
+  @Test
+  void refusesRequestsButKeepsOneWayMessagesAfterAMoveInAnOutage() {
+    try (SimulatedCluster cluster = startClusterInOutage()) {
+      drainHost(cluster);
+      int caller = findCaller(cluster);
+      assertThat(cluster.ask(caller, list, new Revocations.LiftBan("refused")))
+          .isInstanceOf(Outcome.Refused.class);
+      cluster.execute(caller, system -> system.tell(list, new Revocations.LiftBan("told")));
+      cluster.runFor(TIMEOUT);
+      isStoreDown = false;
+      cluster.runFor(TIMEOUT);
+
+      Outcome<Entries> outcome = cluster.ask(caller, list, new Revocations.Read(true));
+      assertThat(((Outcome.Ok<Entries>) outcome).value().entries())
+          .extracting(entry -> entry.revocation().player())
+          .containsExactly("ann", "told");
+    }
+  }
+
+  @Test
+  void answersEveryRevocationDuringAMove() {
+    try (SimulatedCluster cluster = startClusterInOutage()) {
+      isStoreDown = false;
+      int host = findHost(cluster);
+      int caller = findCaller(cluster);
+      List<Outcome<Entries>> outcomes = new ArrayList<>();
+      cluster.leave(host);
+      int requestCount = 0;
+      while (cluster.isRunning(host) && requestCount < 5_000) {
+        Command command = new Revocations.LiftBan("bob");
+        cluster.execute(caller, system -> system.ask(list, command, outcomes::add));
+        cluster.runFor(Duration.ofMillis(5));
+        requestCount++;
+      }
+      cluster.runFor(TIMEOUT);
+
+      assertThat(cluster.isRunning(host)).isFalse();
+      assertThat(outcomes).hasSize(requestCount).allMatch(Outcome.Ok.class::isInstance);
+    }
+  }
+
+  private SimulatedCluster startClusterInOutage() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 6)
+            .addApplication(store)
+            .addApplication(builder -> builder.addKind(kind))
+            .start();
+    assertThat(cluster.ask(0, list, new Revocations.LiftBan("ann"))).isInstanceOf(Outcome.Ok.class);
+    isStoreDown = true;
+    return cluster;
+  }
+
+  private void drainHost(SimulatedCluster cluster) {
+    int host = findHost(cluster);
+    cluster.leave(host).runUntil("the host has stopped", TIMEOUT, () -> !cluster.isRunning(host));
+    cluster.runUntilConverged(TIMEOUT);
+  }
+
+  private int findHost(SimulatedCluster cluster) {
+    int node = listRunningNodes(cluster).findFirst().orElseThrow();
+    return cluster.findNode(((Outcome.Ok<?>) cluster.lookup(node, list)).host());
+  }
+
+  private int findCaller(SimulatedCluster cluster) {
+    int host = findHost(cluster);
+    return listRunningNodes(cluster).filter(node -> node != host).findFirst().orElseThrow();
+  }
+
+  private static IntStream listRunningNodes(SimulatedCluster cluster) {
+    return IntStream.range(0, cluster.getNodeCount()).filter(cluster::isRunning);
+  }
+
   private long readVersion(SimulatedCluster cluster, int node) {
-    return ((Outcome.Ok<Entries>) cluster.ask(node, list, new Revocations.Read(false)))
-        .value()
-        .version();
+    Outcome<Entries> outcome = cluster.ask(node, list, new Revocations.Read(false));
+    assertThat(outcome).isInstanceOf(Outcome.Ok.class);
+    return ((Outcome.Ok<Entries>) outcome).value().version();
   }
 }

@@ -17,7 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Revocations beside an outage of the store, and beside many others. */
 class RevocationOutageTest {
@@ -183,9 +184,6 @@ class RevocationOutageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "under available, the other side of a split serves without the ban",
-      withExceptions = AssertionError.class)
   void answersNoRevocationThatAGatewayOnAnotherSideLacks() {
     try (SimulatedCluster cluster =
         SimulatedCluster.builder(1, 3)
@@ -204,6 +202,90 @@ class RevocationOutageTest {
       }
 
       assertThat(isAnswered && isServing() && !nodesWithRevocation.contains(0)).isFalse();
+    }
+  }
+
+  @Test
+  void answersUnderAvailableOnceTheSplitHasHealed() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      cluster.partition(new int[] {0}, new int[] {1, 2});
+      cluster.runFor(TIMEOUT).heal();
+
+      repeatUntilAnswered(cluster);
+      assertThat(isServing() && !nodesWithRevocation.contains(0)).isFalse();
+    }
+  }
+
+  @Test
+  void answersUnderAvailableOnceACrashedGatewayHasReturned() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      cluster.crash(0).runFor(TIMEOUT);
+      assertThat(cluster.ask(1, Revocations.REF, REVOCATION)).isInstanceOf(Outcome.Unknown.class);
+
+      cluster.restart(0);
+      repeatUntilAnswered(cluster);
+    }
+  }
+
+  @Test
+  void answersUnderAvailableOnceACrashedGatewayIsForgotten() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      String address =
+          cluster.call(0, (system, callback) -> callback.accept(system.getNodeAddress()));
+      cluster.crash(0).runFor(TIMEOUT);
+      Outcome<?> outcome =
+          cluster.call(
+              1,
+              (system, callback) ->
+                  system.ask(Revocations.REF, REVOCATION, TIMEOUT, callback::accept));
+      assertThat(outcome).isInstanceOf(Outcome.Unknown.class).asString().contains(address);
+
+      cluster.ask(1, Revocations.REF, Revocations.createForgetGateway(address));
+      assertThat(cluster.ask(1, Revocations.REF, REVOCATION)).isInstanceOf(Outcome.Ok.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersUnderAvailableAfterAGatewaysNodeHasLeftOrWasKilled(boolean isKill) {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      (isKill ? cluster.kill(0) : cluster.leave(0)).runFor(TIMEOUT);
+      repeatUntilAnswered(cluster);
+    }
+  }
+
+  /** Another side's activation would not wait for it. */
+  @Test
+  void servesUnderAvailableOnlyWithASavedRegistration() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      isStoreDown = true;
+      createFollower(cluster, 2);
+      cluster.addInvariant("the gateway does not serve", () -> !isStoreDown || !isServing());
+      cluster.runFor(TIMEOUT);
+
+      isStoreDown = false;
+      cluster.runUntil("the gateway serves", TIMEOUT, this::isServing);
+    }
+  }
+
+  /** Returns a cluster with gateways on the nodes 1 and 0. */
+  private SimulatedCluster startAvailableCluster() {
+    SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 3)
+            .setConfig("ownership.policy", "available")
+            .addApplication(store)
+            .addApplication(Revocations::configure)
+            .start();
+    startFollower(cluster, 1);
+    startFollower(cluster, 0);
+    return cluster;
+  }
+
+  private static void repeatUntilAnswered(SimulatedCluster cluster) {
+    long deadlineNanos = cluster.getNowNanos() + 2 * TIMEOUT.toNanos();
+    while (!(cluster.ask(1, Revocations.REF, REVOCATION) instanceof Outcome.Ok)) {
+      assertThat(cluster.getNowNanos()).isLessThan(deadlineNanos);
+      cluster.runFor(Duration.ofMillis(100));
     }
   }
 
@@ -241,6 +323,11 @@ class RevocationOutageTest {
   }
 
   private void startFollower(SimulatedCluster cluster, int node) {
+    createFollower(cluster, node);
+    cluster.runUntil("the gateway serves", TIMEOUT, this::isServing);
+  }
+
+  private void createFollower(SimulatedCluster cluster, int node) {
     StateFollower.Listener<Revocations.Entries> listener =
         new StateFollower.Listener<>() {
           @Override
@@ -264,7 +351,6 @@ class RevocationOutageTest {
             follower =
                 new RevocationFollower(
                     wrapSystem(system), cluster.getProcess(node)::getClusterState, listener));
-    cluster.runUntil("the gateway serves", TIMEOUT, this::isServing);
   }
 
   /** Returns a system whose requests are refused while {@link #isMuted}. */

@@ -112,7 +112,8 @@ final class FleetMemberBackend extends LoopBackend implements DataDriver.Owner {
         none.deadRefutations(),
         none.deadSlots(),
         none.fullSlots(),
-        List.of());
+        List.of(),
+        none.canFork());
   }
 
   @Override

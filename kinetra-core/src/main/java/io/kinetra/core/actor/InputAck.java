@@ -13,10 +13,12 @@ import java.util.List;
  * @param hostNanos a reading of the actor's clock from before the answer left
  * @param sessionId set for {@code OPENED}
  * @param outcome set for {@code DECIDED} and {@code FAILED}
- * @param blockerMask if the handler of a durable message has failed on a full outbox, a Bloom filter
- *     of the actors for which that waits, directly or not; or else 0. Release 0.4.0 ignores it
+ * @param blockerMask if the handler of a durable message has failed on a full outbox, a Bloom
+ *     filter of the actors for which that waits, directly or not; or else 0. Release 0.4.0 ignores
+ *     it
  */
-public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome outcome, long blockerMask) {
+public record InputAck(
+    Type type, long hostNanos, long sessionId, InputOutcome outcome, long blockerMask) {
   /** Recordings store the index. */
   public enum Type {
     OPENED,
@@ -43,7 +45,7 @@ public record InputAck(Type type, long hostNanos, long sessionId, InputOutcome o
         reader.readSignedVarLong(),
         type == Type.OPENED ? reader.readLong() : 0,
         InputOutcome.read(reader),
- reader.getRemaining() > 0 ? reader.readLong() : 0);
+        reader.getRemaining() > 0 ? reader.readLong() : 0);
   }
 
   /** Converts an unknown outcome, or a refusal by the actor. */

@@ -83,7 +83,9 @@ public record InputHeader(
         Origin.CLIENT);
   }
 
-  /** For a key, returns 1 plus the upper half of its message's hash, or 0 if the sender has none. */
+  /**
+   * For a key, returns 1 plus the upper half of its message's hash, or 0 if the sender has none.
+   */
   public long getHashExtension() {
     return sequence - firstUnconfirmed;
   }

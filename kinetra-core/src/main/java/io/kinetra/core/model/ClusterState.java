@@ -27,6 +27,8 @@ import java.util.List;
  * @param fullSlots the members that, as far as the leader knows, can start no actor
  * @param survivors what the seal of the recovery that founded {@code view} has told this process,
  *     or an empty list
+ * @param canFork whether the policy is {@code available}, so that an evicted member may continue on
+ *     another side
  */
 public record ClusterState(
     long clusterId,
@@ -41,7 +43,8 @@ public record ClusterState(
     Int2IntMap deadRefutations,
     IntSet deadSlots,
     IntSet fullSlots,
-    List<Survivor> survivors) {
+    List<Survivor> survivors,
+    boolean canFork) {
   /** A fence so far in the past that adding any configured duration leaves it negative. */
   public static final long NO_FENCE = Long.MIN_VALUE / 2;
 
@@ -60,7 +63,8 @@ public record ClusterState(
           Int2IntMaps.EMPTY_MAP,
           IntSets.EMPTY_SET,
           IntSets.EMPTY_SET,
-          List.of());
+          List.of(),
+          /* canFork= */ false);
 
   public boolean isMember() {
     return generation != 0;

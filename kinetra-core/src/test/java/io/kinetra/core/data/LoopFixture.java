@@ -133,7 +133,8 @@ public final class LoopFixture {
               Int2IntMaps.EMPTY_MAP,
               IntSets.EMPTY_SET,
               IntSets.EMPTY_SET,
-              List.of());
+              List.of(),
+              /* canFork= */ false);
       if (member.slot() == 0) {
         cluster.installState(state);
       }

@@ -158,10 +158,11 @@ public final class RevocationFollower implements Cancellable {
   private void handleReply(GatewayId id, Entries reply, long sendNanos) {
     forgetLapsedRegistration();
     boolean wasSaved = id.equals(registeredId) && leaseEndNanos == NO_DEADLINE;
+    // The activation of another side would not know of a lease.
+    long leaseNanos =
+        clusterState.get().canFork() ? 0 : Revocations.UNSAVED_REGISTRATION_LEASE.toNanos();
     leaseEndNanos =
-        wasSaved || !reply.gateways().contains(id)
-            ? NO_DEADLINE
-            : sendNanos + Revocations.UNSAVED_REGISTRATION_LEASE.toNanos();
+        wasSaved || !reply.gateways().contains(id) ? NO_DEADLINE : sendNanos + leaseNanos;
     if (!id.equals(registeredId)) {
       registeredId = id;
       registeredVersion = reply.version();
@@ -188,7 +189,24 @@ public final class RevocationFollower implements Cancellable {
     if (!state.isMember() || system.getNanoTime() < state.fenceNanos()) {
       return List.of();
     }
-    return suspects.stream().filter(gateway -> isRemoved(state.view(), gateway)).toList();
+    return suspects.stream()
+        .filter(
+            gateway ->
+                state.canFork()
+                    ? hasEnded(state.view(), gateway)
+                    : isRemoved(state.view(), gateway))
+        .toList();
+  }
+
+  /** An evicted member may continue on another side, unless its process is known to have ended. */
+  private static boolean hasEnded(View view, GatewayId gateway) {
+    int slot = view.findLastSlot(NodeAddress.parse(gateway.nodeAddress()));
+    if (slot < 0 || view.getLastGeneration(slot) < gateway.generation()) {
+      return false;
+    }
+    return view.getLastGeneration(slot) > gateway.generation()
+        || (!view.isOccupied(slot)
+            && (view.hasEnded(slot) || view.getEvictedAddress(slot).isNone()));
   }
 
   private static boolean isRemoved(View view, GatewayId gateway) {

@@ -107,7 +107,9 @@ final class JsonConnection extends WebSocketConnection<JsonWriter> implements Wa
                 hello.getPlayer(),
                 hello.getStream(),
                 hello.getEpoch(),
-                hello.getTicket() == 0 ? RevocationFeed.NO_CONNECTION : hello.getTicket()));
+                hello.getTicket() == RevocationFeed.NO_TICKET && hello.getEpoch() == 0
+                    ? RevocationFeed.NO_CONNECTION
+                    : hello.getTicket()));
     List<String> otherUrls = gateway.otherGateways.chooseUrls();
     namedGatewayUrls = hello.watchesGateways() ? otherUrls : null;
     Map<String, Object> value = new TreeMap<>();

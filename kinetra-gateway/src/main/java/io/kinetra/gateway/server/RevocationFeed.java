@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the {@link Revocations} to this gateway's players. It runs on the data loop. */
 final class RevocationFeed implements StateFollower.Listener<Revocations.Entries> {
-  /** In place of the version of a client's last connection, if it has had none or cannot tell. */
+  /** In place of the version of a client's last connection, if it has had none. */
   static final long NO_CONNECTION = Long.MAX_VALUE;
+
+  /** In place of the version of a last connection that the client does not name. */
+  static final long NO_TICKET = 0;
 
   private static final int MIN_PURGE_COUNT = 1_024;
   private static final int GRANT_COUNTER_COUNT = 1 << 14;
@@ -84,10 +87,16 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
     if (found != null && isActive(found.longest())) {
       throw new RefusedException(Reason.FORBIDDEN, getMessage(found.longest()));
     }
-    if (found != null && found.latest().version() > admittedVersion) {
+    if (found != null && isAfterAdmission(found.latest(), admittedVersion)) {
       throw new RefusedException(Reason.FORBIDDEN, getMessage(found.latest()));
     }
     return version;
+  }
+
+  private static boolean isAfterAdmission(Revocations.Entry disconnection, long admittedVersion) {
+    return admittedVersion == NO_TICKET
+        ? !disconnection.withoutBan().isExpired(Instant.now())
+        : disconnection.version() > admittedVersion;
   }
 
   static RefusedException createNotReadyRefusal() {

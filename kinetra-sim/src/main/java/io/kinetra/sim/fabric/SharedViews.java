@@ -44,7 +44,8 @@ final class SharedViews {
         state.deadRefutations(),
         state.deadSlots(),
         state.fullSlots(),
-        state.survivors());
+        state.survivors(),
+        state.canFork());
   }
 
   /** Equal ids are not enough: sharing must not hide a bug that gives two views the same id. */

@@ -1,6 +1,7 @@
 package io.kinetra.core.control.lifecycle;
 
 import io.kinetra.core.control.ControlContext;
+import io.kinetra.core.control.OwnershipPolicy;
 import io.kinetra.core.control.lease.Lease;
 import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.control.recovery.ClusterMemory;
@@ -74,7 +75,8 @@ final class StatePublisher {
             membership.getTable().getDeadRefutations(),
             membership.getTable().getDeadSlots(),
             lease.getFullSlots(),
-            memory.listSurvivors(view)));
+            memory.listSurvivors(view),
+            canFork()));
   }
 
   void publishNonMember() {
@@ -92,7 +94,12 @@ final class StatePublisher {
             Int2IntMaps.EMPTY_MAP,
             IntSets.EMPTY_SET,
             IntSets.EMPTY_SET,
-            List.of()));
+            List.of(),
+            canFork()));
+  }
+
+  private boolean canFork() {
+    return context.config().policy() == OwnershipPolicy.AVAILABLE;
   }
 
   /**

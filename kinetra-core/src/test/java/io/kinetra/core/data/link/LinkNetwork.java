@@ -179,7 +179,8 @@ final class LinkNetwork {
               deadRefutations,
               deadRefutations.keySet(),
               IntSet.of(),
-              List.of()));
+              List.of(),
+              /* canFork= */ false));
       schedulePoll(nowNanos);
     }
 
