@@ -15,7 +15,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -57,9 +56,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K27: the two bodies have one 31-bit hash",
-      withExceptions = AssertionError.class)
   void refusesAnotherBodyWithTheSameHashForAKey() throws Exception {
     TestGateway.Response first = postWithKey("ida", "k", "t26109");
     if (first.status() != 200) {

@@ -216,7 +216,11 @@ final class HttpApi {
           : StreamStamp.forKey(
               caller.id(),
               key,
-              Hashing.komihash5_0().hashStream().putString(methodName).putByteArray(body).getAsInt()
+              Hashing.komihash5_0()
+                      .hashStream()
+                      .putString(methodName)
+                      .putByteArray(body)
+                      .getAsLong()
                   | 1);
     } catch (IllegalArgumentException e) {
       throw new RefusedException(Reason.MALFORMED, String.valueOf(e.getMessage()));
