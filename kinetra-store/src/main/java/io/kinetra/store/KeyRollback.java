@@ -69,10 +69,17 @@ final class KeyRollback {
     return !hasEffect;
   }
 
-  /** Returns the state without the keys as {@code version}, or null if they must stay. */
-  @Nullable EncodedVersion encodeWithoutKeys(long version) {
+  /**
+   * Returns the state without the keys as {@code version}, or null if they must stay. A failing
+   * callback can have raised {@code requiredVersion}, as a reminder does for its next attempt.
+   */
+  @Nullable EncodedVersion encodeWithoutKeys(long requiredVersion, long version) {
     StoredState stored = snapshot == null ? null : snapshot.state();
-    if (snapshot == null || stored == null || hasEffect || effectCount > 0) {
+    if (snapshot == null
+        || stored == null
+        || hasEffect
+        || effectCount > 0
+        || requiredVersion > snapshot.version()) {
       return null;
     }
     StoredStreams old = stored.streams();

@@ -225,7 +225,9 @@ abstract class StateContext<S, M, R> extends GatedContext<M, R>
   /** Ends all writes but that of the completed callbacks, without the keys that had no effect. */
   void freezeWriter() {
     EncodedVersion freed =
-        keyRollback == null ? null : keyRollback.encodeWithoutKeys(state.getVersion() + 1);
+        keyRollback == null
+            ? null
+            : keyRollback.encodeWithoutKeys(writer.getRequiredVersion(), state.getVersion() + 1);
     keyRollback = null;
     if (freed != null && freed.isWritable(session)) {
       writer.setCompleted(freed);

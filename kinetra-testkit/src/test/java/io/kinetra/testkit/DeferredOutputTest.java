@@ -212,6 +212,24 @@ class DeferredOutputTest {
   }
 
   @Test
+  void keepsTheBackoffOfAReminderThatThrowsBesideAnUnansweredKey() {
+    start(false);
+    actors.reminderScript =
+        context -> {
+          attemptCount++;
+          failContinuation(null);
+        };
+    actors.ask("order", context -> context.setReminder("r", context.getWallTime().plusSeconds(3)));
+    askOnce(actors.createMessage(context -> actors.takeReply()));
+    actors.cluster.runUntil("the reminder", Duration.ofSeconds(5), () -> attemptCount == 1);
+
+    actors.tell("order", context -> {});
+    actors.cluster.runFor(Duration.ofMillis(300));
+
+    assertThat(attemptCount).isOne();
+  }
+
+  @Test
   void freesTheKeysOfConcurrentCalls() {
     start(false);
     long first = actors.createMessage(context -> deferFirstAttempts(context, Duration.ofHours(1)));
