@@ -14,3 +14,13 @@ Read, not seen: the bound on an offer's length left out its name and watermarks,
 `movesOtherActorsAndEndsNoRequestAsUnknownWhileALargeStateIsInTransit` are new. The oversized state of `DrainTest` and `DrainFailureTest` grew from 17 to 257 MiB.
 
 **Cost.** Three new message types. A limit remains, because a state is one array that each node copies: 256 MiB, and a quarter of the source's heap.
+
+## A forced drain lost a state of over 256 MiB
+
+That limit keeps the data loops' copies far below a request's timeout. A commanded drain can fail and keep the actor, but a forced one ended it, which is worse than any delay.
+A forced drain now moves up to 2,000 MiB, nearly the longest array that `saveState` can return. The recorder leaves a gap for a block that its reader would take for damaged.
+
+`DrainTest.movesAStateOfOver256MibInAForcedDrain` was the expected failure, and now also checks the moved count. The tests of a reported loss use a state above a quarter of the heap, and a `saveState` that throws.
+
+**Still lost,** and reported: a state above a quarter of the heap, or for which no member has three times its size free. The source holds the actor, its bytes and their copy with the header, and the recorder copies them again.
+An `OutOfMemoryError` in the data loop would lose the node's other states too. Sending the header apart from the state would raise that share, but no drain can move a state for which no member has room.

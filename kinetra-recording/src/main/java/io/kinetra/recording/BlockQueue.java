@@ -56,7 +56,9 @@ final class BlockQueue {
 
   /** Queues the next block of {@code segment}. */
   void offer(SegmentHeader segment, byte[] block) {
-    if (segment == overflowedSegment || queuedBytes.get() > MAX_QUEUED_BYTES) {
+    if (segment == overflowedSegment
+        || block.length > SegmentWriter.MAX_BLOCK_LENGTH
+        || queuedBytes.get() > MAX_QUEUED_BYTES) {
       if (!isOverflowing) {
         LOG.warn(
             "The recording has a gap, because over {} bytes wait for the disk", MAX_QUEUED_BYTES);
