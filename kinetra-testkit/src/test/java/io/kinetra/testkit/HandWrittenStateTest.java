@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A state visits another release, which runs or refuses it, and must return unchanged. */
 class HandWrittenStateTest {
@@ -246,9 +245,6 @@ class HandWrittenStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K32: a value in transformed bytes is not recognized",
-      withExceptions = AssertionError.class)
   void holdsACompressedValueThatAHandlerIsAboutToMisread() {
     maxWireVersion = "7";
     ActorKind<String, String> kind = createKind(Wallet.class, Encoding.OPAQUE_COMPRESSED);

@@ -11,7 +11,6 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
-import io.kinetra.core.codec.ValueFormats;
 import io.kinetra.core.random.SeededRandom;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,7 +34,7 @@ public final class Activation<M, R> extends Scope implements ActorContext<M, R> 
     @Nullable HandOver handOver;
     @Nullable StoreClaim claim;
     StateImport.@Nullable Remainder importRemainder;
-    List<ValueFormats.Provider> handlerCodecs = List.of();
+    List<HandlerTypes.UsedType> handlerTypes = List.of();
 
     /** Passes to the data loop with {@link Output.Stopped}. */
     @Nullable StateExport stateExport;

@@ -43,12 +43,18 @@ public final class UnknownComponents {
 
   /** Returns whether {@code bytes} are exactly one value of {@code schema}. */
   public static boolean isSingleValue(byte[] bytes, Schema schema) {
+    return bytes.length > 0 && measureValue(new WireReader().wrap(bytes), schema) == bytes.length;
+  }
+
+  /** Returns the length of the next value in {@code source}, or 0 if that is malformed. */
+  public static int measureValue(WireReader source, Schema schema) {
     try {
-      WireReader reader = new WireReader().wrap(bytes);
+      WireReader reader =
+          new WireReader().wrap(source.getBuffer(), source.getPosition(), source.getRemaining());
       ValueSkipper.skipValue(schema, schema.getRoot(), reader);
-      return reader.getRemaining() == 0;
+      return source.getRemaining() - reader.getRemaining();
     } catch (MalformedMessageException e) {
-      return false;
+      return 0;
     }
   }
 

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a value by its schema alone, into the maps, lists and scalars of a JSON document. */
@@ -25,6 +27,31 @@ public final class ValueTree {
    */
   public static @Nullable Object decode(Schema schema, byte[] bytes) {
     return new ValueTree(schema, bytes).readValue(schema.getRoot(), 0);
+  }
+
+  /** Returns whether two schemas read different values for a component with the same name. */
+  public static boolean hasDifferentComponent(Schema first, Schema second, byte[] bytes) {
+    try {
+      return hasDifference(decode(first, bytes), decode(second, bytes));
+    } catch (MalformedMessageException e) {
+      return false;
+    }
+  }
+
+  private static boolean hasDifference(@Nullable Object first, @Nullable Object second) {
+    if (first instanceof Map<?, ?> left && second instanceof Map<?, ?> right) {
+      return left.keySet().stream()
+          .anyMatch(
+              name -> right.containsKey(name) && hasDifference(left.get(name), right.get(name)));
+    } else if (first instanceof List<?> left && second instanceof List<?> right) {
+      return left.size() != right.size()
+          || IntStream.range(0, left.size())
+              .anyMatch(index -> hasDifference(left.get(index), right.get(index)));
+    } else if (first instanceof Number left && second instanceof Number right) {
+      return left.longValue() != right.longValue()
+          || Double.compare(left.doubleValue(), right.doubleValue()) != 0;
+    }
+    return !Objects.deepEquals(first, second);
   }
 
   private @Nullable Object readValue(Schema.Node node, int depth) {

@@ -259,7 +259,10 @@ final class OutputDispatcher extends DataComponent {
       effects.finalWrites.markRedundant(actor);
     } else if (export != null) {
       state = export.getSentState();
-      types = export.getTypes();
+      types =
+          cluster.getView().getWireVersion() >= WireVersions.V7
+              ? export.getTypes()
+              : export.getTypes().withoutFingerprints();
     }
     if (claim.hasStoppedInStart) {
       activations.refuseDurableMessages(actor);
