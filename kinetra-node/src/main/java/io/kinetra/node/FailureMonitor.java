@@ -5,6 +5,9 @@ import io.kinetra.core.actor.FailureText;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
+import java.io.Closeable;
+import java.nio.file.Path;
+import java.time.Clock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the starts and failures of the data loop's actors; any thread may read the counts. */
@@ -27,12 +31,24 @@ final class FailureMonitor implements EventSink {
   private final Set<ActorKey> failedNames = new HashSet<>();
   private final Set<String> exceptionSubjects = new HashSet<>();
   private final Set<String> exceptionOrigins = new TreeSet<>();
+  private final Set<String> failedStartNames = new TreeSet<>();
+  private @Nullable FailureHistory history;
   private long startCount;
   private long failedStartCount;
   private long exceptionCount;
   private long lastFailedStartNanos;
   private String lastFailedStart = "";
   private String lastException = "";
+
+  /** Reads the failures of earlier processes; closing the result adds this one's. */
+  synchronized Closeable openHistory(Path directory, Clock clock) {
+    history = new FailureHistory(directory, clock, this::listOwnFailures);
+    return history;
+  }
+
+  private synchronized List<String> listOwnFailures() {
+    return Stream.concat(exceptionOrigins.stream(), failedStartNames.stream()).toList();
+  }
 
   @Override
   public synchronized void onActor(
@@ -57,6 +73,9 @@ final class FailureMonitor implements EventSink {
     }
     if (failedNames.size() < MAX_FAILED_NAME_COUNT) {
       failedNames.add(key);
+    }
+    if (failedStartNames.size() < MAX_ORIGIN_COUNT) {
+      failedStartNames.add(kindName + "/" + key.getName());
     }
     lastFailedStart = kindName + "/" + key.getName() + ": " + cause;
   }
@@ -91,7 +110,9 @@ final class FailureMonitor implements EventSink {
         exceptionCount,
         lastException,
         exceptionSubjects.size(),
-        List.copyOf(exceptionOrigins));
+        List.copyOf(exceptionOrigins),
+        List.copyOf(failedStartNames),
+        history == null ? List.of() : history.listFailures());
   }
 
   /**

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -131,6 +132,9 @@ final class NodeRuntime {
         builder.dataDirectory == null
             ? null
             : resources.register(new DataDirectory(builder.dataDirectory));
+    if (builder.dataDirectory != null) {
+      resources.register(failures.openHistory(builder.dataDirectory, Clock.systemUTC()));
+    }
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalogs.stream().flatMap(part -> part.getServices().stream()).distinct().toList();
     storeIds = new StoreIdCheck(catalog.findStore(), dataDirectory, this::drainAndFail);

@@ -91,6 +91,8 @@ public record NodeStatus(
    * @param exceptionCount the exceptions of actors, codecs and callbacks, and the stuck handlers
    * @param exceptionSubjectCount the distinct actors and tasks that had those, up to 10,000
    * @param exceptionOrigins their first 64 distinct classes, each with the method that threw it
+   * @param failedStartNames the first 64 distinct actors whose start has failed, as kind/name
+   * @param earlierFailures both of those, from this node's processes of the last ten minutes
    */
   public record Failures(
       long startCount,
@@ -100,7 +102,9 @@ public record NodeStatus(
       long exceptionCount,
       String lastException,
       int exceptionSubjectCount,
-      List<String> exceptionOrigins) {}
+      List<String> exceptionOrigins,
+      List<String> failedStartNames,
+      List<String> earlierFailures) {}
 
   /** One of this node's {@code node.cores}, each of which is a member of the view. */
   public record CoreInfo(

@@ -4,7 +4,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.core.codec.ActorKey;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailureMonitorTest {
   private final FailureMonitor monitor = new FailureMonitor();
@@ -15,6 +26,39 @@ class FailureMonitorTest {
           SECONDS.toNanos(second), "wallet", ActorKey.of("wallet", name), "unreadable");
     }
     return monitor.findProblem(SECONDS.toNanos(second));
+  }
+
+  @Test
+  void passesItsFailuresToTheProcessesOfTheNextTenMinutes(@TempDir Path directory)
+      throws IOException {
+    try (Closeable history = monitor.openHistory(directory, createClock(0))) {
+      failStartsAndFindProblem(0, "a");
+      monitor.onApplicationFailure(0, "wallet/a", new IllegalStateException());
+    }
+    List<String> expected = List.of(monitor.getFailures().exceptionOrigins().get(0), "wallet/a");
+
+    assertThat(readEarlierFailures(directory, 1)).isEqualTo(expected);
+    assertThat(readEarlierFailures(directory, 9)).isEqualTo(expected);
+    assertThat(readEarlierFailures(directory, 11)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "null", "{\"a\":", "{\"a\":null}", "[1]"})
+  void ignoresADamagedHistory(String content, @TempDir Path directory) throws IOException {
+    Files.writeString(directory.resolve("recent_failures"), content);
+
+    assertThat(readEarlierFailures(directory, 0)).isEmpty();
+  }
+
+  private static List<String> readEarlierFailures(Path directory, int minute) throws IOException {
+    FailureMonitor next = new FailureMonitor();
+    try (Closeable history = next.openHistory(directory, createClock(minute))) {
+      return next.getFailures().earlierFailures();
+    }
+  }
+
+  private static Clock createClock(int minute) {
+    return Clock.fixed(Instant.ofEpochSecond(60L * minute), ZoneOffset.UTC);
   }
 
   @Test

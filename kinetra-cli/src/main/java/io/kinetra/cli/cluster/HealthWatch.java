@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Judges restarted nodes by their failed starts and exceptions. An application may have some of
@@ -27,6 +28,8 @@ final class HealthWatch {
 
   private static final int MIN_START_COUNT = 16;
   private static final String ORIGINS_POINTER = "/failures/exception_origins";
+  private static final String NAMES_POINTER = "/failures/failed_start_names";
+  private static final String EARLIER_POINTER = "/failures/earlier_failures";
 
   /** With any usual failures, a node may have this many times as many, and this many more. */
   private static final int TOLERANCE = 3;
@@ -62,12 +65,16 @@ final class HealthWatch {
 
   private final ClusterClient client;
   private final Map<Signal, Double> usualShares = new EnumMap<>(Signal.class);
-  private final Set<JsonNode> usualOrigins = new HashSet<>();
+
+  /** The origins of exceptions, and the actors whose starts have failed. */
+  private final Set<JsonNode> usualFailures = new HashSet<>();
 
   /** {@code statuses} are those of the nodes before the restart. */
   HealthWatch(ClusterClient client, List<JsonNode> statuses) {
     this.client = client;
-    statuses.forEach(status -> status.at(ORIGINS_POINTER).forEach(usualOrigins::add));
+    for (String pointer : List.of(ORIGINS_POINTER, NAMES_POINTER, EARLIER_POINTER)) {
+      statuses.forEach(status -> status.at(pointer).forEach(usualFailures::add));
+    }
     for (Signal signal : Signal.values()) {
       double[] shares =
           statuses.stream()
@@ -92,6 +99,23 @@ final class HealthWatch {
 
   /** Returns what is wrong with the release on the node of {@code status}. */
   Optional<String> findProblem(JsonNode status) {
+    return findProblem(status, signal -> false);
+  }
+
+  /** Like {@link #findProblem}, but a restarted node may have a few actors that failed before. */
+  Optional<String> findNewProblem(JsonNode status) {
+    return findProblem(status, signal -> repeatsUsualFailures(status, signal));
+  }
+
+  private boolean repeatsUsualFailures(JsonNode status, Signal signal) {
+    JsonNode failures = status.at(signal == Signal.EXCEPTIONS ? ORIGINS_POINTER : NAMES_POINTER);
+    return !failures.isEmpty()
+        && failures.valueStream().allMatch(usualFailures::contains)
+        && (signal == Signal.EXCEPTIONS ? countIndependentExceptions(status) : failures.size())
+            <= TOLERANCE;
+  }
+
+  private Optional<String> findProblem(JsonNode status, Predicate<Signal> isTolerated) {
     String address = status.path("address").asText();
     if (ClusterClient.isIncompatible(status)) {
       return Optional.of(describeRefusal(status));
@@ -101,11 +125,12 @@ final class HealthWatch {
     for (Signal signal : Signal.values()) {
       Double share = usualShares.get(signal);
       long count = status.at(signal.countPointer).asLong();
-      if ((signal == Signal.EXCEPTIONS ? countIndependentExceptions(status) : count)
-          > (share == null
-              ? 0
-              : TOLERANCE
-                  * (share * status.at(signal.totalPointer).asDouble(Double.MAX_VALUE) + 1))) {
+      if (!isTolerated.test(signal)
+          && (signal == Signal.EXCEPTIONS ? countIndependentExceptions(status) : count)
+              > (share == null
+                  ? 0
+                  : TOLERANCE
+                      * (share * status.at(signal.totalPointer).asDouble(Double.MAX_VALUE) + 1))) {
         return Optional.of(
             address
                 + " is unhealthy: "
@@ -125,7 +150,7 @@ final class HealthWatch {
    */
   private long countIndependentExceptions(JsonNode status) {
     long count = status.at(Signal.EXCEPTIONS.countPointer).asLong();
-    return status.at(ORIGINS_POINTER).valueStream().allMatch(usualOrigins::contains)
+    return status.at(ORIGINS_POINTER).valueStream().allMatch(usualFailures::contains)
         ? status.at("/failures/exception_subject_count").asLong(count)
         : count;
   }
@@ -134,7 +159,7 @@ final class HealthWatch {
   void checkNodes(List<NodeAddress> addresses) throws IOException {
     Optional<String> problem =
         client.queryNodes(addresses).stream()
-            .flatMap(status -> findProblem(status).stream())
+            .flatMap(status -> findNewProblem(status).stream())
             .findFirst();
     if (problem.isPresent()) {
       throw new IOException(LogText.escapeInvisible(problem.get()));

@@ -33,6 +33,38 @@ class HealthWatchTest {
         .isEqualTo(isUnhealthy);
   }
 
+  @ParameterizedTest
+  @CsvSource({"onReminder, 3, false", "onReminder, 4, true", "onMessage, 1, true"})
+  void toleratesAnExceptionThatOnlyAnEarlierProcessHasSeen(
+      String origin, int subjectCount, boolean isUnhealthy) {
+    JsonNode before = createStatus(0);
+    before.withObjectProperty("failures").putArray("earlier_failures").add("onReminder");
+    HealthWatch watch = new HealthWatch(null, List.of(createStatus(0), createStatus(0), before));
+
+    assertThat(watch.findNewProblem(createStatus(50, origin, subjectCount)).isPresent())
+        .isEqualTo(isUnhealthy);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a, false", "a b c, false", "a b c d, true", "a e, true"})
+  void toleratesAFewActorsWhoseStartsHaveFailedBefore(String names, boolean isUnhealthy) {
+    JsonNode before = createStartStatus("a", "b", "c", "d");
+    HealthWatch watch =
+        new HealthWatch(null, List.of(createStartStatus(), createStartStatus(), before));
+
+    assertThat(watch.findNewProblem(createStartStatus(names.split(" "))).isPresent())
+        .isEqualTo(isUnhealthy);
+    assertThat(watch.findProblem(before)).as("the node that a rollback restarts first").isPresent();
+  }
+
+  private static JsonNode createStartStatus(String... failedNames) {
+    JsonNode status = createStatus(0);
+    ObjectNode failures = status.withObjectProperty("failures");
+    failures.put("start_count", 100).put("failed_start_count", 5 * failedNames.length);
+    List.of(failedNames).forEach(failures.putArray("failed_start_names")::add);
+    return status;
+  }
+
   private static JsonNode createStatus(int exceptionCount, String origin, int subjectCount) {
     JsonNode status = createStatus(exceptionCount);
     status
