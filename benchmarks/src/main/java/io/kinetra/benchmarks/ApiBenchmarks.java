@@ -181,12 +181,19 @@ public final class ApiBenchmarks {
       throws InterruptedException {
     for (int round = 0; round <= ROUND_COUNT; round++) {
       double[] rates = new double[forms.size()];
+      double[] cpuRates = new double[forms.size()];
       for (int slice = 0; slice < sliceCount * forms.size(); slice++) {
         form = forms.get(slice % forms.size());
         Thread.sleep(millis);
         long startCount = COUNT.sum();
         long startNanos = System.nanoTime();
+        long startCpuNanos = readCpuNanos();
         Thread.sleep(millis);
+        cpuRates[slice % forms.size()] +=
+            (COUNT.sum() - startCount)
+                * 1e9
+                / Math.max(1, readCpuNanos() - startCpuNanos)
+                / sliceCount;
         rates[slice % forms.size()] +=
             (COUNT.sum() - startCount) * 1e9 / (System.nanoTime() - startNanos) / sliceCount;
       }
@@ -195,13 +202,19 @@ public final class ApiBenchmarks {
         line.append(
             String.format(
                 Locale.ROOT,
-                "  %s %.0f/s (%.2f)",
+                "  %s %.0f/s (%.2f), %.0f/CPU-s",
                 forms.get(index),
                 rates[index],
-                rates[index] / rates[0]));
+                rates[index] / rates[0],
+                cpuRates[index]));
       }
       System.out.println(line);
     }
+  }
+
+  /** Returns the CPU time of this JVM, without the database's. */
+  private static long readCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
   }
 
   private static void measureListing() throws Exception {

@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
 class GeneratedHandlerTest {
   private static final int NODE_COUNT = 4;
   private static final int REQUEST_COUNT = 300;
+  private static final int FAILING_SENDER_COUNT = 3;
 
   private final FailingStore store = new FailingStore();
   private final BitSet savedIds = new BitSet();
@@ -59,6 +60,52 @@ class GeneratedHandlerTest {
     assertThat(handlers.violations).isEmpty();
     assertThat(savedIds.cardinality()).isGreaterThan(REQUEST_COUNT);
     handlers.programs.forEach(this::checkProgram);
+  }
+
+  /** Each sender fails ten times a second, from the moment of its durable messages. */
+  @SimulationTest(seedCount = 8)
+  void deliversDurableMessagesDuringFrequentExceptions(SimulationRun run) {
+    random = run.getRandom();
+    handlers = new GeneratedHandlers(random, run.getSeed() % 2 == 0, hasCrashes);
+    run.allowApplicationFailures();
+    cluster = run.startCluster(NODE_COUNT, store, handlers).runFor(Duration.ofSeconds(5));
+    cluster.create(0, handlers.observer.getRef("o"), Placement.LOCAL);
+
+    for (int index = 0; index < FAILING_SENDER_COUNT; index++) {
+      ActorRef<Long, long[]> target =
+          handlers.kind.getRef("g" + (GeneratedHandlers.ACTOR_COUNT + index));
+      Program sender = handlers.generateProgram(Trigger.REQUEST, 0);
+      handlers.addStep(sender, Action.DEFER, handlers.generateProgram(Trigger.DURABLE_MESSAGE, 1));
+      handlers.addStep(sender, Action.DEFER, handlers.generateProgram(Trigger.REFUSED_MESSAGE, 1));
+      cluster.execute(0, system -> system.tell(target, (long) sender.id));
+      for (int count = 0; count < 150; count++) {
+        Program failing = handlers.generateProgram(Trigger.REQUEST, 0);
+        failing.throwCount = 1;
+        cluster.execute(0, system -> system.tell(target, (long) failing.id));
+        cluster.runFor(Duration.ofMillis(100));
+      }
+
+      for (Program message : listDurableMessages(sender)) {
+        assertThat(hasCompleteAttempt(message))
+            .as("whether %s has run, which %s sends", message, sender)
+            .isEqualTo(hasCompleteAttempt(sender));
+      }
+    }
+  }
+
+  private static boolean hasCompleteAttempt(Program program) {
+    return program.attempts.stream().anyMatch(attempt -> attempt.isComplete);
+  }
+
+  private static List<Program> listDurableMessages(Program program) {
+    return program.steps.stream()
+        .map(GeneratedHandlers.Step::child)
+        .filter(
+            child ->
+                child != null
+                    && (child.trigger == Trigger.DURABLE_MESSAGE
+                        || child.trigger == Trigger.REFUSED_MESSAGE))
+        .toList();
   }
 
   private String selectName() {
@@ -158,13 +205,10 @@ class GeneratedHandlerTest {
           .hasSizeLessThan(2);
     }
     program.attempts.forEach(this::checkAttempt);
-    for (GeneratedHandlers.Step step : program.steps) {
-      Trigger trigger = step.child() == null ? null : step.child().trigger;
-      if (trigger == Trigger.DURABLE_MESSAGE || trigger == Trigger.REFUSED_MESSAGE) {
-        assertThat(listSavedAttempts(step.child()))
-            .as("the saved attempts of %s, which %s sends", step.child(), program)
-            .hasSameSizeAs(saved);
-      }
+    for (Program message : listDurableMessages(program)) {
+      assertThat(listSavedAttempts(message))
+          .as("the saved attempts of %s, which %s sends", message, program)
+          .hasSameSizeAs(saved);
     }
   }
 
