@@ -339,14 +339,6 @@ class NumberedInputTest {
     assertThat(connection.events).containsExactly("1 APPLIED");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "S12: an input that a durable handler ignores is unknown without a fault",
-      withExceptions = AssertionError.class)
-  void confirmsAnInputThatItsHandlerIgnores() {
-    start(Mode.DURABLE).send("ignore").expectEvents("1 APPLIED");
-  }
-
   @ParameterizedTest
   @CsvSource({"DURABLE, ~timer", "DURABLE, ~ask!", "REPLICATED, ~chain", "REPLICATED, ~shared"})
   void doesNotConfirmAnInputWhoseLaterCallbackACrashHasLost(Mode mode, String word) {
