@@ -14,6 +14,10 @@
 
 **Cost.** After a time in which all packets were dropped, an attempt on a dead gateway takes up to 12 s instead of 3 s. A token service that takes over four request timeouts (20 s) never succeeds.
 
-**Remains.** The Java client uses only a name's first address, an expected failure in `addresses.test.js`. `java.net.http` takes no address beside the URL, and a URL with the address would change the `Host` header and the name that TLS verifies. A fix needs another WebSocket implementation. With a proxy or a `configure` action, the C# client still uses `ClientWebSocket`, and so has both of its faults.
+**Java.** `java.net.http` uses only a name's first address, and takes no address beside the URL. After a failed attempt, `HostAddresses` therefore alternates the URL with one that names each further address,
+and keeps whichever has opened. `NamedHostContext` makes TLS request and verify the name there. Setting only the server name would not do: the JDK then also accepts a certificate for the address.
+A dead address costs one attempt's timeout. The `Host` header of those attempts has the address, so a proxy that routes by it is still reached only at the first. `HostAddressesTest` and `addresses.test.js` test it.
+
+**Remains.** With a proxy or a `configure` action, the C# client still uses `ClientWebSocket`, and so has both of its faults.
 
 On Mono 6.12, `protocol.test.js` and `addresses.test.js` pass. `tls.test.js` cannot, because Mono accepts no certificate for an IP address. Tried by hand, `ClientWebSocket` and the connector both accept a certificate for the name, and refuse the address.

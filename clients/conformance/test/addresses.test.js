@@ -52,22 +52,18 @@ async function startSilentListener(context, port) {
 }
 
 for (const { name, command } of ADAPTERS) {
-  // K42: java.net.http uses only the first address.
-  const isExpectedToFail = name === "java";
-  const title = `${name} connects through a host name's second address${isExpectedToFail ? " (expected to fail)" : ""}`;
+  const title = `${name} connects through a host name's second address`;
   const options = { skip: !hasNamespaces && "this user may not create namespaces" };
   test(title, options, async (context) => {
     const gateway = await ScriptedGateway.start(context, GATEWAY_ADDRESS);
     const port = Number(new URL(gateway.url).port);
     await startSilentListener(context, port);
-    let attemptCount = 0;
     const client = new Driver(
       { name, command: ["unshare", ...UNSHARE_ARGUMENTS, ...command] },
-      { urls: [`http://pair.test:${port}`], getToken: () => String(++attemptCount) },
+      { urls: [`http://pair.test:${port}`], getToken: () => "token" },
     );
     context.after(() => client.close());
 
-    await waitUntil(() => gateway.socket ?? (isExpectedToFail && attemptCount > 2));
-    assert.equal(gateway.socket === undefined, isExpectedToFail, "isExpectedToFail is outdated");
+    await waitUntil(() => gateway.socket);
   });
 }

@@ -1,9 +1,9 @@
 package io.kinetra.client;
 
 import io.kinetra.protocol.Status;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.WebSocket;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -38,7 +38,7 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
           () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
           System::currentTimeMillis);
   private final ClientCore.Options options;
-  private final HttpClient httpClient;
+  private final HostAddresses addresses;
   private final Callable<String> tokenSupplier;
   private final CallbackQueue callbacks;
 
@@ -52,7 +52,7 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
       CallbackQueue callbacks,
       ClientListener listener) {
     this.options = options;
-    this.httpClient = httpClient;
+    addresses = new HostAddresses(httpClient, InetAddress::getAllByName);
     this.tokenSupplier = tokenSupplier;
     this.callbacks = callbacks;
     core = new ClientCore(options, this, listener, new SecureRandom());
@@ -129,9 +129,8 @@ final class ClientRuntime implements ClientCore.Environment, JdkSocket.Events {
   @Override
   public Socket openSocket(URI url, long timeoutMillis) {
     // The core gives up first; this releases the connection of the abandoned handshake.
-    WebSocket.Builder builder =
-        httpClient.newWebSocketBuilder().connectTimeout(Duration.ofMillis(2 * timeoutMillis));
-    return JdkSocket.openSocket(builder, url, THREADS, this);
+    return JdkSocket.openSocket(
+        addresses, url, Duration.ofMillis(2 * timeoutMillis), THREADS, this);
   }
 
   @Override

@@ -8,7 +8,9 @@ import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -53,15 +55,29 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   }
 
   static JdkSocket openSocket(
-      WebSocket.Builder builder, URI url, Executor executor, Events events) {
+      HostAddresses addresses, URI url, Duration timeout, Executor executor, Events events) {
     JdkSocket socket = new JdkSocket(executor, events);
-    CompletableFuture.completedFuture(url)
-        .thenComposeAsync(target -> builder.buildAsync(target, socket), executor)
+    int attemptIndex = addresses.beginAttempt(url);
+    CompletableFuture.supplyAsync(() -> addresses.findTarget(url, attemptIndex), executor)
+        .thenComposeAsync(
+            target ->
+                target
+                    .client()
+                    .newWebSocketBuilder()
+                    .connectTimeout(timeout)
+                    .buildAsync(target.url(), socket),
+            executor)
         .whenCompleteAsync(
             (webSocket, failure) -> {
               if (failure == null) {
+                if (!socket.isAborted) {
+                  addresses.keepAddress(url, attemptIndex);
+                }
                 socket.handleOpened(webSocket);
               } else {
+                if (failure.getCause() instanceof WebSocketHandshakeException) {
+                  addresses.noteRefusal(url, attemptIndex);
+                }
                 events.onClose(socket, describeFailure(failure));
               }
             },
