@@ -4,7 +4,9 @@ import static io.kinetra.gateway.TestBinarySocket.toText;
 import static io.kinetra.node.EmbeddedCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ApplicationBuilder;
+import io.kinetra.api.Outcome;
 import io.kinetra.core.codec.DeltaCodec;
 import io.kinetra.core.config.Config;
 import io.kinetra.events.OnlinePlayers;
@@ -17,10 +19,12 @@ import io.kinetra.protocol.Status;
 import io.kinetra.store.InMemoryCheckpointStore;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -151,11 +155,10 @@ class PresenceTest implements GatewayApplication {
 
   /** Acts as a gateway that crashes after its first report. */
   private void reportOnceAsAnotherGateway(String player) throws Exception {
-    byte[] digest = MessageDigest.getInstance("SHA-256").digest(TestBinarySocket.toBytes(player));
-    long hash = ByteBuffer.wrap(digest).getLong();
+    long hash = hashPlayer(player);
     OnlinePlayers.Report report =
         new OnlinePlayers.Report(1, true, new long[] {hash}, new long[0], 8_000_000_000L);
-    nodes.get(0).tell(OnlinePlayers.KIND.getRef(Long.toString(hash >>> 59)), report).join();
+    nodes.get(0).tell(getShard(hash), report).join();
   }
 
   /** Its players' lifetime is three hours, so only its last report can unlist them. */
@@ -175,6 +178,38 @@ class PresenceTest implements GatewayApplication {
     stop.join();
 
     assertThat(takeBody()).isEqualTo("{'online':[]}");
+  }
+
+  /** A slow machine only lengthens the measured time. */
+  @Test
+  void keepsAStoppingGatewaysPlayerListedForItsReconnect() throws Exception {
+    openFriend(second, "friend-2");
+    waitUntil(() -> isListed("friend-2"));
+
+    long startNanos = System.nanoTime();
+    CompletableFuture<?> stop = CompletableFuture.runAsync(second::close);
+    waitUntil(() -> !isListed("friend-2"));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(750));
+    stop.join();
+  }
+
+  private boolean isListed(String player) throws Exception {
+    long hash = hashPlayer(player);
+    Outcome<OnlinePlayers.Players> outcome =
+        nodes.get(0).ask(getShard(hash), new OnlinePlayers.Read(true)).join();
+    return outcome instanceof Outcome.Ok<OnlinePlayers.Players> ok
+        && LongStream.of(ok.value().online()).anyMatch(online -> online == hash);
+  }
+
+  private static long hashPlayer(String player) throws Exception {
+    byte[] digest = MessageDigest.getInstance("SHA-256").digest(TestBinarySocket.toBytes(player));
+    return ByteBuffer.wrap(digest).getLong();
+  }
+
+  private static ActorRef<OnlinePlayers.Command, OnlinePlayers.Players> getShard(long hash) {
+    return OnlinePlayers.KIND.getRef(Long.toString(hash >>> 59));
   }
 
   @Test

@@ -192,6 +192,9 @@ final class ClientSession {
 
   /** Runs when this gateway stops, whose last report must not list the player. */
   void setOffline() {
+    if (isPlayer && !isClosed && isOnline()) {
+      gateway.playerSessions.handOverPresence(caller.id());
+    }
     isOffline = true;
     updatePresence();
   }

@@ -69,6 +69,13 @@ final class PlayerSessions {
     sessionsByPlayer.computeIfPresent(player, this::reportPresence);
   }
 
+  /** Runs before a session of {@code player} goes offline because this gateway stops. */
+  void handOverPresence(String player) {
+    if (presence != null) {
+      presence.handOverPlayer(player);
+    }
+  }
+
   /** Returns {@code sessions}, or null if that is empty. */
   private @Nullable List<ClientSession> reportPresence(
       String player, List<ClientSession> sessions) {

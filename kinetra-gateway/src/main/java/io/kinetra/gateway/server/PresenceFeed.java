@@ -30,6 +30,12 @@ final class PresenceFeed {
    */
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The time that the players of a stopping gateway get to be reported by their next one. With the
+   * intervals of the actors and of the watches, the others are unlisted within 2 s.
+   */
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
   final PresenceTable table = new PresenceTable();
   private final long gatewayId = new SecureRandom().nextLong();
   private final long heartbeatNanos;
@@ -47,6 +53,12 @@ final class PresenceFeed {
   void setOnline(String player, boolean isOnline) {
     long hash = PresenceTable.hashPlayer(player);
     shards.get(PresenceTable.getShard(hash)).setOnline(hash, isOnline);
+  }
+
+  /** Keeps {@code player} listed for a short time after the next report. Any thread may call it. */
+  void handOverPlayer(String player) {
+    long hash = PresenceTable.hashPlayer(player);
+    shards.get(PresenceTable.getShard(hash)).handOverPlayer(hash);
   }
 
   /** Runs on the data loop, as does the result's {@code cancel}. */
@@ -81,6 +93,7 @@ final class PresenceFeed {
     // This gateway's players, under this object's lock.
     private final LongOpenHashSet ownPlayers = new LongOpenHashSet();
     private LongOpenHashSet changedPlayers = new LongOpenHashSet();
+    private LongOpenHashSet departingPlayers = new LongOpenHashSet(0);
     private boolean hasHadPlayer;
 
     // Only the data loop uses these.
@@ -88,6 +101,7 @@ final class PresenceFeed {
     private boolean isReporting;
     private long reportNanos;
     private long attachNanos;
+    private long handoverCount;
 
     /** The players of earlier activations that no gateway has reported to this one yet. */
     private LongOpenHashSet retainedPlayers = new LongOpenHashSet(0);
@@ -102,6 +116,10 @@ final class PresenceFeed {
         changedPlayers.add(player);
         hasHadPlayer = true;
       }
+    }
+
+    synchronized void handOverPlayer(long player) {
+      departingPlayers.add(player);
     }
 
     synchronized void reportIfDue(ActorSystem system) {
@@ -128,6 +146,19 @@ final class PresenceFeed {
     }
 
     private synchronized void sendReport(ActorSystem system, long nowNanos) {
+      if (!departingPlayers.isEmpty()) {
+        // Each report sets the lifetime of all players of its id, so these get an id of their own.
+        system.ask(
+            actor,
+            new OnlinePlayers.Report(
+                gatewayId + ++handoverCount,
+                /* isComplete= */ true,
+                departingPlayers.toLongArray(),
+                new long[0],
+                HANDOVER_NANOS),
+            outcome -> {});
+        departingPlayers = new LongOpenHashSet(0);
+      }
       OnlinePlayers.Report report =
           new OnlinePlayers.Report(
               gatewayId,
