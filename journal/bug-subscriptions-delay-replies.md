@@ -8,6 +8,6 @@
 
 **Fix.** `EventAllowance` keeps one allowance for the connection, so a round adds at most 16 KiB and two events to a full socket. Subscriptions resume in the order of their last frame, and the first gets a reservation for one frame, so none starves. An unused reservation lasts up to a second.
 
-**Test.** `EventAllowanceTest`. A test on a socket would depend on the sizes of its buffers.
+**Test.** `EventAllowanceTest`, and `SlowLinkTest.queuesFewEventsOfManySubscriptionsForAFullSocket`, which bounds the gateway's own queue on a real socket. With an allowance for each subscription, that reaches 2.4 MB.
 
 **Rejected.** Letting each share accumulate until it covers its event: with events of one size, all subscriptions reach that in the same round.

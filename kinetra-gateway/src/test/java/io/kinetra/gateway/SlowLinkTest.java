@@ -13,14 +13,24 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import java.lang.reflect.Field;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** A client that reads more slowly than its watches are updated. */
 @Timeout(90)
@@ -120,6 +130,62 @@ class SlowLinkTest implements GatewayApplication {
     readSlowlyUntil(
         next ->
             next instanceof GatewayFrame.OfChannel frame && frame.channel() == PRESENCE_CHANNEL);
+  }
+
+  /** A reply waits behind the gateway's queue, whose bound depends on no buffer of the kernel. */
+  @Test
+  void queuesFewEventsOfManySubscriptionsForAFullSocket() throws Exception {
+    int subscriptionCount = 100;
+    int eventCount = 3;
+    for (int count = 0; count < eventCount; count++) {
+      appendEvent("x".repeat(12_000));
+    }
+    Channel channel = findGatewayChannel();
+    channel.config().setOption(ChannelOption.SO_SNDBUF, 32 << 10);
+    LongAccumulator maxQueuedLength = new LongAccumulator(Math::max, 0);
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                maxQueuedLength.accumulate(channel.bytesBeforeWritable());
+                context.flush();
+              }
+            });
+
+    socket.send(
+        LongStream.rangeClosed(1, subscriptionCount)
+            .mapToObj(
+                number ->
+                    new ClientFrame.Subscribe(
+                        number, "chat/a", ClientFrame.Start.OLDEST, new byte[0]))
+            .toArray(ClientFrame[]::new));
+    for (int count = 0; count < subscriptionCount * eventCount; count++) {
+      socket.takeFrame(GatewayFrame.Event.class);
+    }
+
+    assertThat(maxQueuedLength.get()).isLessThan(256 << 10);
+  }
+
+  /** Returns the gateway's end of {@link #socket}, which is its only connection. */
+  private Channel findGatewayChannel() throws Exception {
+    Object context = gateway;
+    for (String name : List.of("gateway", "server", "gateway")) {
+      context = readField(context, name);
+    }
+    Set<?> connections = (Set<?>) readField(context, "connections");
+    return (Channel) readField(connections.iterator().next(), "channel");
+  }
+
+  private static Object readField(Object owner, String name) throws Exception {
+    Field field =
+        ReflectionSupport.findFields(
+                owner.getClass(),
+                candidate -> candidate.getName().equals(name),
+                HierarchyTraversalMode.TOP_DOWN)
+            .get(0);
+    return ReflectionSupport.tryToReadFieldValue(field, owner).get();
   }
 
   /** {@link TestBinarySocket} checks the length of each message. */
