@@ -17,3 +17,7 @@ log of every socket that ended without the client's close frame, had none in twe
 
 A dead client of that kind now delays its gateway's exit by 10 s instead of 1 s, after the node has left. A longer stall still ends in a reset, and a JSON client then cannot
 know which one-way messages arrived. In the binary protocol each `tell` has a result, and inputs are repeated.
+
+No gateway can deliver those messages (K40). A drain must end although a client never speaks again, and a stalled client looks the same until then. What it sends afterwards reaches no process,
+and nothing can be written to it. The gateway therefore confirms nothing instead: a `tell` counts as delivered only after its result, a `flush` or `closing`, and the reset has the code 1006, as after a crash.
+`WebSocketTest.countsTheTellsOfAClientThatStallsDuringADrain` shows that the late ones are not counted.

@@ -25,3 +25,13 @@
 **Cost.** A tell that a host had, but had not confirmed when it failed (up to about 8 s), makes the `flush` `unknown`. So does the loss of another tell from that gateway to the same one of the 16,384 shards. No message format changes.
 
 **Rejected.** Taking any eviction since the first tell as a loss: one crash would make every long-lived connection of the cluster end as `internal_error`.
+
+## A `close` that crosses a drain's `GOODBYE`
+
+**Cause.** A drain must end as `unavailable`, [which refuses the unread requests](bug-old-failover-spoils-drain.md). A client that had just sent `LEAVE` took that as the confirmation of its tells.
+
+**Fix.** The new frame `UNCONFIRMED` precedes such a `GOODBYE`. All four clients report it as `internal_error`, whether or not they are closing, because the next connection knows nothing of these tells.
+
+**Tests.** `TellDeliveryTest.endsADrainAsUnavailableAfterAnEarlierHostFailure`, and the conformance rule "reports unconfirmed tells if its close crosses a drain".
+
+**Cost.** One more frame type. Clients of 0.4.0 ignore it, and so still miss this loss.

@@ -10,6 +10,6 @@
 
 **Test.** `TellDeliveryTest.endsADrainAsUnavailableAfterAnEarlierHostFailure`.
 
-**Cost.** As in 0.4.0, a drain's status does not reveal that a crash has lost tells, and a JSON client's close frame has no message. That includes a `LEAVE` that crosses the drain's `GOODBYE`.
+**Cost.** As in 0.4.0, a drain's status does not reveal that a crash has lost tells. A binary client learns it from [`UNCONFIRMED`](bug-k86-flush-confirms-undelivered-tells.md), and a JSON client only from `flush`.
 
-**Rejected.** Refusing the unread requests one by one: a client sends until it reads the `GOODBYE`, so some are always under way. Expiring the loss: a late `flush` would confirm lost tells. A new field in `GOODBYE` would need changes in four clients.
+**Rejected.** Refusing the unread requests one by one: a client sends until it reads the `GOODBYE`, so some are always under way. Expiring the loss: a late `flush` would confirm lost tells.

@@ -36,6 +36,7 @@ const LAYOUTS = {
   GOODBYE: [0x4d, "status:u8 action:u8 delay_millis:uint message:text"],
   POSITION: [0x4e, "channel:uint is_gap:u8 cursor:bytes"],
   EVENT: [0x4f, "channel:uint cursor:bytes body:rest"],
+  UNCONFIRMED: [0x50, ""],
 };
 const EXPIRY_FLAG = 2;
 

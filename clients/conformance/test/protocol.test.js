@@ -716,6 +716,23 @@ addRule("reports the tells that are refused while it closes", async ({ first, cl
   await expectEvents(client, ["refused forbidden", "refused unavailable"]);
 });
 
+addRule("reports unconfirmed tells if its close crosses a drain", async ({ first, client }) => {
+  await first.accept();
+  await client.tell(ACTOR, "move", "a");
+  const closing = client.close();
+  const { id } = await first.expectFrame({ type: "REQUEST", body: "a" });
+  await first.expectFrame({ type: "LEAVE" });
+
+  first.send(
+    { type: "RESULT", id },
+    { type: "UNCONFIRMED" },
+    { type: "GOODBYE", status: STATUS.unavailable, action: RECONNECT },
+  );
+  first.socket?.close();
+  await closing;
+  await expectEvents(client, ["refused internal_error"]);
+});
+
 addRule("stops instead of continuing as another caller", async ({ first, second, client }) => {
   await first.accept({ caller: "ann" });
   first.stop();

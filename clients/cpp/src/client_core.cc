@@ -179,6 +179,13 @@ bool ClientCore::HandleFrame(const GatewayFrame& frame) {
         gateways_.AddNamedUrls(frame.urls);
       }
       return limits_.has_value();
+    case FrameType::kUnconfirmed:
+      if (state_ == State::kConnecting) {
+        return false;
+      }
+      options_.on_refused(CreateOutcome(Status::kInternalError,
+                                        "a host has not confirmed the tells of this connection"));
+      return true;
     default:
       const bool is_known = frame.type >= FrameType::kWelcome && frame.type <= FrameType::kEvent;
       return !is_known || (state_ != State::kConnecting && HandleReadyFrame(frame));

@@ -56,6 +56,7 @@ enum class FrameType : std::uint8_t {
   kGoodbye,
   kPosition,
   kEvent,
+  kUnconfirmed,
 };
 
 bool IsChannelFrame(FrameType type);

@@ -58,9 +58,9 @@ std::string EncodeFrame(const Json& frame) {
 
 /// Returns the value of `frame` for each field name of the cases, or null for an unknown type.
 Json DescribeFrame(const GatewayFrame& frame) {
-  const Json types = {"WELCOME", "GATEWAYS", "PING",    "RESULT",   "STATE",
-                      "DELTA",   "DETACHED", "SESSION", "OUTCOME",  "CLOSED",
-                      "PART",    "RENEW",    "GOODBYE", "POSITION", "EVENT"};
+  const Json types = {"WELCOME",  "GATEWAYS", "PING",    "RESULT",     "STATE", "DELTA",
+                      "DETACHED", "SESSION",  "OUTCOME", "CLOSED",     "PART",  "RENEW",
+                      "GOODBYE",  "POSITION", "EVENT",   "UNCONFIRMED"};
   const std::size_t index = static_cast<std::size_t>(frame.type) - 0x41;
   if (index >= types.size()) {
     return nullptr;

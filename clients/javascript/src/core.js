@@ -376,6 +376,10 @@ export class ClientCore {
         this.#renewalDelayMillis = MIN_RENEWAL_DELAY_MILLIS;
         this.#requestToken();
       }
+    } else if (frame.type === "UNCONFIRMED") {
+      this.#environment.onRefused(
+        createRefusal("internal_error", "a host has not confirmed the tells of this connection"),
+      );
     } else if (frame.type === "RESULT") {
       this.#handleResult(frame);
     } else if (frame.type === "PART" && frame.channel === 0) {

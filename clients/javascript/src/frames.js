@@ -184,6 +184,8 @@ function readFields(type, reader) {
       };
     case 0x4c:
       return { type: /** @type {const} */ ("RENEW") };
+    case 0x50:
+      return { type: /** @type {const} */ ("UNCONFIRMED") };
     case 0x4d: {
       const status = reader.readByte();
       const action = reader.readByte();

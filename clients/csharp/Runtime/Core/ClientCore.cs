@@ -297,6 +297,9 @@ namespace Kinetra.Core
                     break;
                 case GatewayFrame when _state == State.Connecting || frame is WelcomeFrame:
                     throw new ProtocolViolationException($"a connection in state={_state} expects no {frame.GetType().Name}");
+                case UnconfirmedFrame:
+                    _onRefused(new Outcome(Status.InternalError, "a host has not confirmed the tells of this connection"));
+                    break;
                 case RenewFrame when _state == State.Ready:
                     _renewalDelayMillis = MinRenewalDelayMillis;
                     _deadlineMillis = 0;

@@ -39,6 +39,7 @@ namespace Kinetra.Protocol
             0x4D => new GoodbyeFrame(reader),
             0x4E => new PositionFrame(reader),
             0x4F => new EventFrame(reader),
+            0x50 => new UnconfirmedFrame(),
             _ => null,
         };
     }
@@ -220,6 +221,10 @@ namespace Kinetra.Protocol
     }
 
     internal sealed class RenewFrame : GatewayFrame
+    {
+    }
+
+    internal sealed class UnconfirmedFrame : GatewayFrame
     {
     }
 

@@ -268,6 +268,11 @@ final class ClientCore {
     } else if (frame instanceof GatewayFrame.Renew && state == State.READY) {
       renewalDelayMillis = MIN_RENEWAL_DELAY_MILLIS;
       requestToken();
+    } else if (frame instanceof GatewayFrame.Unconfirmed) {
+      listener.onRefused(
+          RawOutcome.createRefusal(
+                  Status.INTERNAL_ERROR, "a host has not confirmed the tells of this connection")
+              .toRefused());
     } else if (frame instanceof GatewayFrame.Result result) {
       handleResult(result);
     } else if (frame instanceof GatewayFrame.Part part && part.channel() == 0) {

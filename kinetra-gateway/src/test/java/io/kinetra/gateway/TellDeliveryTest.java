@@ -49,6 +49,7 @@ class TellDeliveryTest {
       assertThat(socket.takeFrame(GatewayFrame.Result.class).status()).isEqualTo(Status.OK);
     }
     socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
+    assertThat(socket.getSkippedFrames()).doesNotContain(new GatewayFrame.Unconfirmed());
   }
 
   @Test
@@ -82,6 +83,7 @@ class TellDeliveryTest {
 
     GatewayFrame.Goodbye goodbye = staying.takeFrame(GatewayFrame.Goodbye.class);
     assertThat(goodbye.status()).isEqualTo(Status.UNAVAILABLE);
+    assertThat(staying.getSkippedFrames()).contains(new GatewayFrame.Unconfirmed());
     assertThat(goodbye.message()).contains("has not confirmed the tells");
     assertThat(json.takeMessage().path("code").asInt()).isEqualTo(4503);
   }

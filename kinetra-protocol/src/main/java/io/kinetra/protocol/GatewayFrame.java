@@ -228,6 +228,19 @@ public sealed interface GatewayFrame extends Frame {
     public void writeFields(FrameOutput output) {}
   }
 
+  /** Precedes a {@link Goodbye} with {@code unavailable}, if accepted tells may be lost. */
+  record Unconfirmed() implements GatewayFrame {
+    static final int TYPE = 0x50;
+
+    @Override
+    public int getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void writeFields(FrameOutput output) {}
+  }
+
   /** The last frame. */
   record Goodbye(Status status, Action action, long delayMillis, String message)
       implements GatewayFrame {
@@ -311,6 +324,7 @@ public sealed interface GatewayFrame extends Frame {
               input.readBytes());
       case Event.TYPE -> new Event(input.readUint(), input.readBytes(), input.readRest());
       case Renew.TYPE -> new Renew();
+      case Unconfirmed.TYPE -> new Unconfirmed();
       case Goodbye.TYPE ->
           new Goodbye(
               input.readStatus(),

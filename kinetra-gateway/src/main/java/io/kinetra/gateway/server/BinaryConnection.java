@@ -570,6 +570,10 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   @Override
   boolean writeClose(int code, String explanation, Result.@Nullable Refused cause) {
     sendConfirmations();
+    boolean isUnavailable = code == CLOSE_CODE_BASE + Reason.UNAVAILABLE.getHttpStatus();
+    if (isUnavailable && session != null && session.hasUnconfirmedTell()) {
+      writer.writeMessage(new GatewayFrame.Unconfirmed());
+    }
     Runnable close =
         () -> {
           if (cause != null) {
@@ -577,9 +581,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
           }
           writer.writeFrame(new CloseWebSocketFrame(code, explanation));
         };
-    boolean isDeferred =
-        code == CLOSE_CODE_BASE + Reason.UNAVAILABLE.getHttpStatus()
-            && writer.isSendingLastUpdate();
+    boolean isDeferred = isUnavailable && writer.isSendingLastUpdate();
     if (isDeferred) {
       writer.deferClose(close);
     } else {
