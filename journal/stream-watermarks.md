@@ -32,6 +32,11 @@ watermarks with its state, so a stale message never follows a change that surviv
 A plain actor's successor starts without the newer message's effect, and gets the stale one as its first. No copy can prevent that: the nodes that hold it may all fail,
 and only the store outlives them. `Checkpoints` and `deleteState` now write them too (`durable-messages.md`, `StoredWatermarkTest`).
 
+**The caller holds a copy too (K40).** A host that reached only the gateway could answer, and crash with its copies unsent. It now sends one to the caller, ahead of the reply in the same link, and each receiver
+passes a new watermark on. So the host's crash alone loses no watermark whose reply another node has seen (`keepsTheWatermarkOfAHostThatReachedOnlyTheGatewayBeforeItsCrash`). That takes up to six messages for
+each reconnected client and actor instead of two, and no new format. If the gateway is on the host's node, the case stays open (`keepsTheWatermarkOfAnIsolatedHostThatIsTheGateway`, an expected failure). Only an
+acknowledged copy would close it. That was not built: the first message after each reconnect would wait for the shard's primary or backup, which is often the node whose failure has caused the reconnect.
+
 **At the limit, the oldest is dropped.** Refusing would let one reconnected service that calls 400 new actors a second, or a few players,
 block every reconnecting client of a node. Only a connection's first five minutes set watermarks, and a first connection sets none.
 

@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The order of a client that sends through node 0 in epoch 0, and through node 1 in epoch 1. */
 class StreamOrderTest {
@@ -112,6 +113,37 @@ class StreamOrderTest {
       sendNewMessages(cluster);
       stopActors(cluster);
       refs.forEach(ref -> getValue(cluster.create(0, ref, Placement.LOCAL)));
+      assertOldMessagesAreRefused(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4})
+  void keepsTheWatermarkOfAHostThatReachedOnlyTheGatewayBeforeItsCrash(int host) {
+    assertWatermarksSurviveACrash(host);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no reply waits for a copy of its watermark on another node",
+      withExceptions = AssertionError.class)
+  void keepsTheWatermarkOfAnIsolatedHostThatIsTheGateway() {
+    assertWatermarksSurviveACrash(1);
+  }
+
+  private void assertWatermarksSurviveACrash(int host) {
+    try (SimulatedCluster cluster = ledger.createBuilder(1, 6).start()) {
+      for (ActorRef<Command, Long> ref : refs) {
+        getValue(cluster.create(host, ref, Placement.LOCAL));
+        // Node 1 learns the host, so that no primary sees the new message.
+        getValue(cluster.ask(1, ref, new Append(0)));
+      }
+      cluster.partition(
+          new int[] {host},
+          IntStream.range(0, 6).filter(node -> node != host && node != 1).toArray());
+      sendNewMessages(cluster);
+      cluster.crash(host).heal().runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(5));
+
       assertOldMessagesAreRefused(cluster);
     }
   }

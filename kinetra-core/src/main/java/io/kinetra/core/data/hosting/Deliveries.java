@@ -188,7 +188,7 @@ public final class Deliveries extends DataComponent {
     StreamStamp stamp = envelope.stamp();
     if (stamp != null
         && stamp.input() == null
-        && !streamWatermarks.tryAdvance(envelope.key(), stamp)) {
+        && !streamWatermarks.tryAdvance(envelope.key(), stamp, slot)) {
       responder.reject(slot, envelope, StreamWatermarks.SUPERSEDED);
       return null;
     }

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * need no acknowledgement. The node that first sees an epoch copies it to the primary and the
  * backup of the name's shard, and every holder repeats that when a view changes those. A host sends
  * a name's watermarks ahead of its state, and a primary ahead of its grant, so each successor has
- * them before its first message.
+ * them before its first message. The caller gets a copy too, ahead of the reply in the same link,
+ * and passes it on, because the first node may crash before its other copies have arrived.
  */
 public final class StreamWatermarks extends DataComponent {
   static final Outcome.Refused<?> SUPERSEDED =
@@ -77,13 +78,17 @@ public final class StreamWatermarks extends DataComponent {
   }
 
   /** Returns false if {@code stamp} is below the watermark of {@code key}, and else raises that. */
-  boolean tryAdvance(ActorKey key, StreamStamp stamp) {
+  boolean tryAdvance(ActorKey key, StreamStamp stamp, int callerSlot) {
     Watermark current = find(key, stamp.streamId());
     if (current != null && stamp.epoch() <= current.epoch) {
       return stamp.epoch() == current.epoch;
     }
     if (stamp.retentionSeconds() > 0) {
-      sendCopies(add(key, stamp));
+      Watermark added = add(key, stamp);
+      sendCopies(added);
+      if (canSend() && callerSlot != cluster.getPrimary(key) && callerSlot != findBackup(key)) {
+        long unused = sendCopy(added, callerSlot, NO_MEMBER);
+      }
     }
     return true;
   }
@@ -93,8 +98,10 @@ public final class StreamWatermarks extends DataComponent {
       Watermark current = find(message.key(), stamp.streamId());
       if (current == null || stamp.epoch() > current.epoch) {
         Watermark added = add(message.key(), stamp);
-        added.primaryId = getMemberId(cluster.getPrimary(added.key));
-        added.backupId = getMemberId(findBackup(added.key));
+        if (cluster.getPrimary(added.key) == cluster.getSelfSlot()) {
+          added.backupId = getMemberId(findBackup(added.key));
+        }
+        sendCopies(added);
       }
     }
   }
