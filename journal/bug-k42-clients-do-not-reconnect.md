@@ -18,6 +18,9 @@
 and keeps whichever has opened. `NamedHostContext` makes TLS request and verify the name there. Setting only the server name would not do: the JDK then also accepts a certificate for the address.
 A dead address costs one attempt's timeout. The `Host` header of those attempts has the address, so a proxy that routes by it is still reached only at the first. `HostAddressesTest` and `addresses.test.js` test it.
 
-**Remains.** With a proxy or a `configure` action, the C# client still uses `ClientWebSocket`, and so has both of its faults.
+**C# with `configure`.** The connector now applies the action's validation of certificates, client certificates and headers, so it also serves such clients, on .NET and on Mono. Headers have no public getter, so it reads them
+by reflection, and falls back to `ClientWebSocket` where that fails. The adapters "with options" test it.
+
+**Remains.** With a proxy, which resolves the name itself, or with credentials, cookies, a subprotocol or a `Host` header, the C# client still uses `ClientWebSocket`, and so has its faults.
 
 On Mono 6.12, `protocol.test.js` and `addresses.test.js` pass. `tls.test.js` cannot, because Mono accepts no certificate for an IP address. Tried by hand, `ClientWebSocket` and the connector both accept a certificate for the name, and refuse the address.

@@ -43,3 +43,14 @@ export const ADAPTERS = (process.env.CLIENTS ?? "javascript,csharp,java,cpp")
     }
     return { name, command };
   });
+
+/** The C# adapters with a `configure` action, which sets a header and pins this certificate. */
+export const PINNED_SUBJECT = "CN=untrusted";
+
+/** @type {Adapter[]} */
+export const CONFIGURED_ADAPTERS = ADAPTERS.filter(({ name }) => name.startsWith("csharp")).map(
+  ({ name, command }) => ({
+    name: `${name} with options`,
+    command: ["env", `PINNED_SUBJECT=${PINNED_SUBJECT}`, ...command],
+  }),
+);

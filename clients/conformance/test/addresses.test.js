@@ -1,5 +1,4 @@
 // A host name whose first address never answers.
-import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
@@ -7,7 +6,7 @@ import { connect } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { ADAPTERS } from "../lib/adapters.js";
+import { ADAPTERS, CONFIGURED_ADAPTERS } from "../lib/adapters.js";
 import { Driver } from "../lib/driver.js";
 import { ScriptedGateway } from "../lib/scripted-gateway.js";
 import { waitUntil } from "../lib/wait.js";
@@ -51,7 +50,7 @@ async function startSilentListener(context, port) {
   }
 }
 
-for (const { name, command } of ADAPTERS) {
+for (const { name, command } of [...ADAPTERS, ...CONFIGURED_ADAPTERS]) {
   const title = `${name} connects through a host name's second address`;
   const options = { skip: !hasNamespaces && "this user may not create namespaces" };
   test(title, options, async (context) => {

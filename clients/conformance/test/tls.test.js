@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { after, test } from "node:test";
 import { createServer } from "node:tls";
-import { ADAPTERS } from "../lib/adapters.js";
+import { ADAPTERS, CONFIGURED_ADAPTERS, PINNED_SUBJECT } from "../lib/adapters.js";
 import { Cluster } from "../lib/cluster.js";
 import { Driver } from "../lib/driver.js";
 import { ScriptedGateway } from "../lib/scripted-gateway.js";
@@ -95,6 +95,24 @@ for (const adapter of ADAPTERS) {
       assert.equal(String((await call).body), body);
       gateway.stop();
     }
+    assert.equal(impostor.socket, undefined);
+  });
+}
+
+for (const adapter of CONFIGURED_ADAPTERS) {
+  test(`${adapter.name} applies its validation of certificates and its headers`, async (context) => {
+    const impostor = await ScriptedGateway.start(context);
+    const gateway = await ScriptedGateway.start(context);
+    const connection = once(gateway.server, "connection");
+    const urls = [
+      await startProxy(context, impostor, valid, "localhost"),
+      await startProxy(context, gateway, untrusted, "localhost"),
+    ];
+    const client = new Driver(adapter, { urls, getToken: () => "secret" });
+    context.after(() => client.close());
+
+    await gateway.accept();
+    assert.equal((await connection)[1].headers["pinned-subject"], PINNED_SUBJECT);
     assert.equal(impostor.socket, undefined);
   });
 }

@@ -30,8 +30,8 @@ namespace Kinetra
         /// <summary>Begins to connect.</summary>
         /// <param name="url">A <c>ws:</c> or <c>wss:</c> URL.</param>
         /// <param name="configure">
-        /// Sets a proxy or the validation of certificates, on the thread pool. With it, or with a system proxy,
-        /// <see cref="ClientWebSocket"/> connects, which tries a host's addresses one at a time.
+        /// Sets a proxy or the validation of certificates, on the thread pool. With a proxy, credentials, cookies or a
+        /// subprotocol, <see cref="ClientWebSocket"/> connects, which tries a host's addresses one at a time.
         /// </param>
         public ClientWebSocketAdapter(Uri url, Action<ClientWebSocketOptions>? configure = null) =>
             _completion = Task.Run(() => RunAsync(url, configure));
@@ -69,8 +69,8 @@ namespace Kinetra
             string cause;
             try
             {
-                using WebSocket socket = configure == null && !HasProxy(url)
-                    ? await WebSocketConnector.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false)
+                using WebSocket socket = configure == null && !HasProxy(url, WebRequest.DefaultWebProxy)
+                    ? await WebSocketConnector.ConnectAsync(url, options: null, headers: "", _cancellation.Token).ConfigureAwait(false)
                     : await ConnectWithOptionsAsync(url, configure).ConfigureAwait(false);
                 _events.Enqueue((SocketEvent.Opened, default));
                 _ = SendMessagesAsync(socket);
@@ -85,10 +85,9 @@ namespace Kinetra
             _events.Enqueue((SocketEvent.Closed, System.Text.Encoding.UTF8.GetBytes(cause)));
         }
 
-        private static bool HasProxy(Uri url)
+        private static bool HasProxy(Uri url, IWebProxy? proxy)
         {
             Uri target = new UriBuilder(url) { Scheme = url.Scheme == "wss" ? "https" : "http", Port = url.Port }.Uri;
-            IWebProxy? proxy = WebRequest.DefaultWebProxy;
             return proxy != null && !proxy.IsBypassed(target) && proxy.GetProxy(target) is Uri address && address != target;
         }
 
@@ -97,7 +96,13 @@ namespace Kinetra
             var socket = new ClientWebSocket();
             _cancellation.Token.Register(socket.Dispose);
             socket.Options.KeepAliveInterval = TimeSpan.Zero;
+            IWebProxy? initialProxy = socket.Options.Proxy; // On .NET it is a marker, whose methods throw.
             configure?.Invoke(socket.Options);
+            IWebProxy? proxy = ReferenceEquals(socket.Options.Proxy, initialProxy) ? WebRequest.DefaultWebProxy : socket.Options.Proxy;
+            if (!HasProxy(url, proxy) && WebSocketConnector.FormatHeaders(socket.Options) is string headers)
+            {
+                return await WebSocketConnector.ConnectAsync(url, socket.Options, headers, _cancellation.Token).ConfigureAwait(false);
+            }
             await socket.ConnectAsync(url, _cancellation.Token).ConfigureAwait(false);
             return socket;
         }

@@ -15,6 +15,13 @@ using var client = new KinetraClient(new ClientOptions(args[0].Split(','))
 {
     DiscoversGateways = args[1] == "true",
     RequestTimeout = ParseMillis(args[2]),
+    OpenSocket = url => new ClientWebSocketAdapter(url, Environment.GetEnvironmentVariable("PINNED_SUBJECT") is string subject
+        ? options =>
+        {
+            options.SetRequestHeader("Pinned-Subject", subject);
+            options.RemoteCertificateValidationCallback = (_, certificate, _, _) => certificate?.Subject == subject;
+        }
+    : null),
     FetchToken = () =>
     {
         Console.WriteLine("token");

@@ -7,6 +7,8 @@ using System.Net;
 using System.Net.Security;
 using System.Net.Sockets;
 using System.Net.WebSockets;
+using System.Reflection;
+using System.Security.Authentication;
 using System.Security.Cryptography;
 using System.Text;
 using System.Threading;
@@ -24,18 +26,35 @@ namespace Kinetra.Core
         private const int MaxResponseSize = 16 * 1024;
         private const int AttemptDelayMillis = 250;
 
+        /// <summary>
+        /// Returns the lines of the request headers in <paramref name="options"/>, or null if only <see cref="ClientWebSocket"/> can apply
+        /// the options. Headers and subprotocols have no public getter, so that includes a runtime without these internal ones.
+        /// </summary>
+        public static string? FormatHeaders(ClientWebSocketOptions options)
+        {
+            object? ReadProperty(string name) =>
+                typeof(ClientWebSocketOptions).GetProperty(name, BindingFlags.Instance | BindingFlags.NonPublic)?.GetValue(options);
+
+            return options.Credentials == null && !options.UseDefaultCredentials && options.Cookies == null
+                && ReadProperty("RequestedSubProtocols") is List<string> { Count: 0 }
+                && ReadProperty("RequestHeaders") is WebHeaderCollection headers && headers["Host"] == null
+                ? string.Concat(headers.AllKeys.Select(name => $"{name}: {headers[name]}\r\n"))
+                : null;
+        }
+
         /// <summary>The cancellation of <paramref name="token"/> closes every socket, also after a failure.</summary>
-        public static async Task<WebSocket> ConnectAsync(Uri url, CancellationToken token)
+        public static async Task<WebSocket> ConnectAsync(Uri url, ClientWebSocketOptions? options, string headers, CancellationToken token)
         {
             IPAddress[] addresses = await Dns.GetHostAddressesAsync(url.IdnHost).ConfigureAwait(false);
             Stream stream = new NetworkStream(await ConnectToAnyAsync(addresses, url.Port, token).ConfigureAwait(false), ownsSocket: true);
             if (url.Scheme == "wss")
             {
-                var tls = new SslStream(stream);
+                var tls = new SslStream(stream, leaveInnerStreamOpen: false, options?.RemoteCertificateValidationCallback);
                 stream = tls;
-                await tls.AuthenticateAsClientAsync(url.IdnHost).ConfigureAwait(false);
+                await tls.AuthenticateAsClientAsync(url.IdnHost, options?.ClientCertificates, SslProtocols.None, checkCertificateRevocation: false)
+                    .ConfigureAwait(false);
             }
-            await UpgradeAsync(stream, url, token).ConfigureAwait(false);
+            await UpgradeAsync(stream, url, headers, token).ConfigureAwait(false);
             return WebSocket.CreateFromStream(stream, isServer: false, subProtocol: null, Timeout.InfiniteTimeSpan);
         }
 
@@ -88,12 +107,12 @@ namespace Kinetra.Core
 
         /// <summary>Does the opening handshake of RFC 6455, section 4.1.</summary>
         [System.Diagnostics.CodeAnalysis.SuppressMessage("Security", "CA5350", Justification = "The protocol prescribes SHA-1.")]
-        private static async Task UpgradeAsync(Stream stream, Uri url, CancellationToken token)
+        private static async Task UpgradeAsync(Stream stream, Uri url, string headers, CancellationToken token)
         {
             string key = Convert.ToBase64String(Guid.NewGuid().ToByteArray());
             string host = url.HostNameType == UriHostNameType.IPv6 ? url.Host : url.IdnHost;
             string request = $"GET {url.PathAndQuery} HTTP/1.1\r\nHost: {host}{(url.IsDefaultPort ? "" : $":{url.Port}")}\r\n"
-                + $"Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n\r\n";
+                + $"Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: {key}\r\n{headers}\r\n";
             await stream.WriteAsync(Encoding.ASCII.GetBytes(request), token).ConfigureAwait(false);
             string[] lines = (await ReadResponseAsync(stream, token).ConfigureAwait(false)).Split("\r\n");
             using var sha1 = SHA1.Create();
