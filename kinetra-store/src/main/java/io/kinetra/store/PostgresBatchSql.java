@@ -66,10 +66,21 @@ final class PostgresBatchSql {
           + INSERT_SQL
           + DURABLE_ROWS_SQL
           + ON_SAVE_CONFLICT_SQL
-          + " RETURNING kind, name)";
+          + " RETURNING kind, name";
 
-  private static final String HAS_WAKE_UP_SQL =
-      "(SELECT "
+  /**
+   * A statement overwrites the newest version of a row, but reads those of its snapshot. If that
+   * version is not the one which this transaction has replaced, a write has committed since, and
+   * its wake-up is invisible. An inserted row has an {@code xmax} of 0.
+   */
+  private static final String WRITE_AND_COMPARE_SQL =
+      WRITE_SQL
+          + ", NOT (xmax = 0 OR (xmin = (SELECT seen.xmax FROM kinetra_checkpoint_v1 AS seen"
+          + " WHERE seen.kind = stored.kind AND seen.name = stored.name)) IS TRUE)"
+          + " AS is_snapshot_stale)";
+
+  private static final String MAY_HAVE_WAKE_UP_SQL =
+      "(kind, name) IN (SELECT kind, name FROM written WHERE is_snapshot_stale) OR (SELECT "
           + WakeUpTable.IS_SET_SQL
           + " FROM kinetra_wake_up_v1 WHERE kind = written.kind AND name = written.name)";
 
@@ -82,7 +93,7 @@ final class PostgresBatchSql {
           + ", "
           + WakeUp.NEVER
           + ", '' FROM written WHERE "
-          + HAS_WAKE_UP_SQL
+          + MAY_HAVE_WAKE_UP_SQL
           + WakeUpTable.ON_CONFLICT_SQL
           + ")";
 
@@ -97,7 +108,7 @@ final class PostgresBatchSql {
           AS written WHERE\s"""
           + WakeUpTable.IS_SET_SQL
           + " OR "
-          + HAS_WAKE_UP_SQL
+          + MAY_HAVE_WAKE_UP_SQL
           + WakeUpTable.ON_CONFLICT_SQL
           // A host that dies before its first poll must expire too.
           + " RETURNING kind, host), hosts AS (INSERT INTO kinetra_host_v1"
@@ -116,12 +127,12 @@ final class PostgresBatchSql {
           + LIST_REJECTED_SQL
           + " UNION ALL SELECT -sequence FROM counted";
 
-  static final String SAVE_SQL = WRITE_SQL + COUNT_AND_LIST_REJECTED_SQL;
+  static final String SAVE_SQL = WRITE_SQL + ")" + COUNT_AND_LIST_REJECTED_SQL;
   static final String SAVE_AND_CLEAR_SQL =
-      WRITE_SQL + CLEAR_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
+      WRITE_AND_COMPARE_SQL + CLEAR_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
 
   static final String SAVE_WITH_WAKE_UPS_SQL =
-      WRITE_SQL + WRITE_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
+      WRITE_AND_COMPARE_SQL + WRITE_WAKE_UPS_SQL + COUNT_AND_LIST_REJECTED_SQL;
   static final String TRANSFER_SQL =
       INPUT_SQL
           + ", written AS ("

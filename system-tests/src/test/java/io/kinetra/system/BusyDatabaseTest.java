@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The JDBC store with many rows, and with more work than its connections can carry. */
@@ -140,6 +141,43 @@ class BusyDatabaseTest {
           .as("the names that have had a wake-up")
           .isEqualTo(3);
     }
+  }
+
+  /**
+   * The earlier write has timed out for its actor, and commits during the statement of the stop.
+   */
+  @ParameterizedTest(name = "hasRow={0}, isBatchMixed={1}")
+  @CsvSource({"true, false", "true, true", "false, false"})
+  void clearsAWakeUpThatCommitsAfterTheStatementHasBegun(boolean hasRow, boolean isBatchMixed)
+      throws Exception {
+    Writer writer = new Writer("test", "stopped", 1);
+    WakeUp none = new WakeUp(WakeUp.NEVER, WakeUp.NEVER, "");
+    WakeUp due = new WakeUp(5, 5, "");
+    if (hasRow) {
+      store.load(writer);
+    }
+    server.execute(
+        "CREATE TABLE resumed ()",
+        "CREATE FUNCTION delay() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN"
+            + " WHILE NOT EXISTS (SELECT FROM resumed) LOOP PERFORM pg_sleep(0.05); END LOOP;"
+            + " RETURN NEW; END$$",
+        "CREATE TRIGGER delay BEFORE INSERT ON kinetra_checkpoint_v1 FOR EACH ROW"
+            + " WHEN (NEW.name = 'stopped' AND NEW.state = 'x') EXECUTE FUNCTION delay()");
+    try (JdbcCheckpointStore earlier = JdbcCheckpointStore.open(server.getUrl())) {
+      waitUntil(() -> StoreFaultTest.trySave(earlier, "other", 1));
+      List<Write> batch =
+          List.of(
+              new Write(writer, 2, new byte[] {'x'}, none),
+              new Write(new Writer("other", "a", 1), 1, null, isBatchMixed ? due : none));
+      var stop = threads.submit(() -> store.saveAll(batch));
+      waitUntil(() -> server.queryNumber(SLEEPING_SQL) == 1);
+
+      assertThat(earlier.save(new Write(writer, 1, null, due))).isTrue();
+      server.execute("INSERT INTO resumed DEFAULT VALUES");
+
+      assertThat(stop.get()).containsOnly(true);
+    }
+    assertThat(takeWakeUps(10_000, "", false)).isEmpty();
   }
 
   @Test
