@@ -12,5 +12,27 @@
 
 **Cost.** One small read for each idle node and second. The file's array of counters has two more entries, which 0.4.0 drops, and which are 0 in its files.
 
-**Open, and not attempted.** A save is still missed if no other node has read or written between it and the database's end. Waiting for every recent writer after a restart would close that. It needs a counter tag for each server process,
-and so wire version 7, and it stops all saves when a machine fails with both a node and the database. `StoreRollbackTest.waitsForEachRecentWriterOnARestartedServer` is its expected failure.
+## A witness that had not seen the server end
+
+**Cause.** Any writer of the database's last 10 s vouched for a restarted PostgreSQL server, even one that had been down for all the saves that the snapshot lacks.
+
+**Fix.** One writer suffices only if it has seen the server end: its present process wrote within 3 s of the database's last write. Otherwise each recent writer must find its saves, and records that in a row of its own
+(`SaveCounters.confirmInstance`). After a clean shutdown one recent writer still suffices, since any later save would have begun an epoch that the view knows. The server shows such a start by not resetting `pg_stat_archiver`.
+
+**Wrong guess.** The first entry expected this to need wire version 7. Release 0.4.0 ignores the new row, and in a mixed cluster its nodes begin the epoch by their own rule.
+
+**Tests.** `StoreRollbackTest.waitsForEachRecentWriterOnARestartedServer`, the former expected failure, and the four after it.
+
+**Cost.** If the database and all nodes crash, and a node that wrote then never returns with its data directory, the operator must run `store accept`. One more row for each node.
+
+## What no fix can keep
+
+Node B runs throughout, and reaches the database until time t. In one run, the machine with the database and node A loses power at t, and only the database returns. In the other, a snapshot is taken at t, B loses its connection,
+A confirms a save and crashes, and the snapshot is restored. The database's bytes are equal, and so are B's inputs, unless A tells a peer of each save before it confirms it, which makes that peer a second store.
+So B serves in both runs or in neither. In the first, a crash of one machine must be survived without an operator (S6), so B serves. What remains therefore needs a snapshot from the 3 s around B's last write.
+
+## A single row that SQL sets back
+
+[No system detects that in general](store-witnesses.md). A running process does know its own latest saves, so it now compares its last 1,024 with their rows whenever it checks its counters, as after a restart of the server (`RecentSaves`).
+An older row marks the store. A deleted one does not, because an operator may purge a name. The former expected failure is `StandaloneStoreTest.detectsARollbackAtTheSameAddressAlthoughTheLastSaveWasOfANewName`.
+It costs up to 1,024 keys in memory, and one query for each check.

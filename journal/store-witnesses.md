@@ -40,7 +40,8 @@ PostgreSQL's own commits. Without a readable name, the default refuses until eve
 | The node that saved is down | Compare the log's position | A restored server passes it again by other work |
 | | **Each idle node raises a counter once a second** | Chosen for PostgreSQL: one small commit per node and second. On SQLite it would hold the lock that a frozen process keeps |
 | Who vouches for a restarted server | Every recent writer | Exact, but a machine that fails with a node and the database would stop all saves until an operator acts |
-| | **One writer of the last 10 s** | Chosen. A snapshot from after that node's last write is missed until a later writer returns |
+| | One writer of the last 10 s | A snapshot from after that node's last write is missed until a later writer returns |
+| | **One that has seen the server end, and otherwise every recent writer** | Chosen in [K17](bug-k17-restored-snapshot-accepted.md) |
 | Who vouches for a promoted standby | Nobody, if every connected standby was required | The rule before. A cascading standby meets it too, and Debian gives both the same `cluster_name` |
 | | Require a readable `application_name` | Every default set-up would need an operator |
 | | **One writer with that name, and otherwise every recent writer** | Chosen. The counters hold the server's time, so the rows themselves list the recent writers |
@@ -51,8 +52,8 @@ A batch also compares its counter's old value, so rows that are restored into a 
 **Cost.** A restarted server whose nodes all have new data directories needs `kinetra store accept`. So does a failover that also loses a node, unless the
 standby's name is readable. A silent host in a URL's list delays a node's first operation by up to 2 s, as in 0.3.0.
 
-**Not detected, unlike in 0.3.0:** an `UPDATE` that sets one actor's row back and leaves the counters. 0.3.0 saw it if it was among a process's last 64 saves and
-the server then restarted. It is a write by the operator, like a purge, and no system can refuse it. Take two histories: in one, a node saves an actor once and another
+**Not detected in general:** an `UPDATE` that sets one actor's row back and leaves the counters. It is seen only if it is among a running process's last 1,024 saves and
+the server then restarts. It is a write by the operator, like a purge, and no system can refuse it. Take two histories: in one, a node saves an actor once and another
 actor once more; in the other it saves the first twice, and SQL puts that row back and the other forward. The databases are equal. Only a record of each row outside
 the database separates them, and that record would be the store. So the guarantees assume that only Kinetra writes single rows. A node's memory is such a record only
 for its latest saves, and only until it ends, so it gives no promise. Rows that go back with their counters are refused (`StandaloneStoreTest`).

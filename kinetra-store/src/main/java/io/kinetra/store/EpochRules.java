@@ -105,9 +105,10 @@ record EpochRules(
         || reading.server().isInstanceOf(row.server())) {
       return EpochTable.Witnesses.NONE;
     }
-    return reading.server().isRestartOf(row.server()) || reading.standbyName().isCertain()
-        ? EpochTable.Witnesses.ONE
-        : EpochTable.Witnesses.ALL;
+    if (reading.server().isRestartOf(row.server())) {
+      return EpochTable.Witnesses.LAST;
+    }
+    return reading.standbyName().isCertain() ? EpochTable.Witnesses.ONE : EpochTable.Witnesses.ALL;
   }
 
   /** Returns an epoch that needs none of the saves of earlier ones. */

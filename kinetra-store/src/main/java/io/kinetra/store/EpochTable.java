@@ -23,6 +23,8 @@ interface EpochTable {
   enum Witnesses {
     NONE,
     ONE,
+    /** One that has seen the earlier process end, or else all. */
+    LAST,
     ALL
   }
 

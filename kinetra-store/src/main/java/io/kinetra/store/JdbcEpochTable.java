@@ -219,7 +219,12 @@ final class JdbcEpochTable implements EpochTable {
               SqlDialect dialect = pinServer(unpinned, reading);
               // Another node's user may lack the privilege that proves the standby's name.
               List<String> names = own.confirmTimeline(dialect, connection, reading.server());
-              if (required == Witnesses.ALL && !names.isEmpty()) {
+              boolean areAllRequired = required == Witnesses.ALL;
+              if (required == Witnesses.LAST) {
+                names = own.confirmInstance(dialect, connection, reading.server());
+                areAllRequired = !own.hasSeenServerEnd(dialect, connection);
+              }
+              if (areAllRequired && !names.isEmpty()) {
                 return "the nodes " + names;
               }
               return own.isRecent(dialect, connection) ? "" : "a node that has used it last";

@@ -288,10 +288,12 @@ final class PostgresDialect implements SqlDialect {
     // The commit of an empty batch need not be durable.
     if (counters == null || writes.isEmpty()) {
       var unused = update.raiseRow(new byte[0], 0);
-    } else {
-      counters.raiseIdleRow(update);
+      return listResults(writes, numbers);
     }
-    return listResults(writes, numbers);
+    counters.raiseIdleRow(update);
+    List<Boolean> results = listResults(writes, numbers);
+    counters.recentSaves.addSaves(writes, results);
+    return results;
   }
 
   @Override
@@ -466,7 +468,7 @@ final class PostgresDialect implements SqlDialect {
     return writes.stream().anyMatch(write -> write.wakeUp() != null);
   }
 
-  private static Stream<Object> listColumns(List<Write> writes) {
+  static Stream<Object> listColumns(List<Write> writes) {
     return Stream.of(
         writes.stream().map(write -> write.writer().kind()).toArray(String[]::new),
         writes.stream().map(SqlDialect::getNameColumn).toArray(byte[][]::new),

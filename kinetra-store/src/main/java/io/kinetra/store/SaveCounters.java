@@ -53,14 +53,30 @@ final class SaveCounters {
   /** A writer is recent if it has written this shortly before the database's last write. */
   private static final long RECENCY_MILLIS = 10_000;
 
+  /** Twice the longest interval between the writes of a node that reaches the server. */
+  private static final long MAX_WRITE_GAP_MILLIS = 3_000;
+
   /** A row from before the server's clock was set back must not make all others seem old. */
-  private static final String RECENT_VALUE_SQL =
-      "(SELECT coalesce(max(sequence), 0) - "
-          + RECENCY_MILLIS
+  private static final String LAST_VALUE_SQL =
+      "(SELECT coalesce(max(sequence), 0)"
           + FROM_COUNTERS_SQL
           + " AND sequence <= "
           + PostgresDialect.NOW_SQL
           + ")";
+
+  private static final String RECENT_VALUE_SQL = LAST_VALUE_SQL + " - " + RECENCY_MILLIS;
+
+  /** The server resets its statistics whenever it replays its log, as from any live snapshot. */
+  private static final String WAS_SHUT_DOWN_SQL =
+      "SELECT 1 FROM pg_stat_archiver WHERE extract(epoch FROM stats_reset) * 1000 < "
+          + LAST_VALUE_SQL;
+
+  /**
+   * Ends the name of the row whose state is the last server process with all of a writer's saves.
+   */
+  private static final String INSTANCE_SUFFIX = "/instance";
+
+  private static final String WRITER_NAME_SQL = "split_part(encode(name, 'escape'), '/', 1)";
 
   /** A statement that raises a row, or sets it to 1 if it is below {@code confirmedValue}. */
   interface Update {
@@ -76,6 +92,8 @@ final class SaveCounters {
   /** The {@link EpochRow#acceptedNumber} under which the saves were made. */
   final long acceptedNumber;
 
+  final RecentSaves recentSaves = new RecentSaves();
+
   private final Queue<Integer> idleIndexes;
   private final long[] confirmedValues;
   private final Consumer<long[]> listener;
@@ -84,6 +102,9 @@ final class SaveCounters {
   private volatile Counter observed;
 
   private volatile long confirmedNanos = System.nanoTime();
+
+  /** False while all values are those of an earlier process. */
+  private volatile boolean hasWritten;
 
   /** {@code listener} gets {@link #listRecordedValues} before a save is confirmed. */
   SaveCounters(String writerName, long acceptedNumber, long[] values, Consumer<long[]> listener) {
@@ -181,7 +202,8 @@ final class SaveCounters {
       }
     }
     Counter earlier = observed;
-    return earlier.value() == 0 || containsCounter(readCounters(dialect, connection), earlier);
+    return (earlier.value() == 0 || containsCounter(readCounters(dialect, connection), earlier))
+        && !recentSaves.hasOlderRow(dialect, connection);
   }
 
   void insertRows(PostgresDialect dialect, Connection connection) throws SQLException {
@@ -201,8 +223,51 @@ final class SaveCounters {
 
   /** Returns whether this writer is recent, or nobody has written. */
   boolean isRecent(SqlDialect dialect, Connection connection) throws SQLException {
-    return Arrays.stream(getValues()).max().orElseThrow()
-        >= dialect.queryNumber(connection, "SELECT " + RECENT_VALUE_SQL);
+    return getLastValue() >= dialect.queryNumber(connection, "SELECT " + RECENT_VALUE_SQL);
+  }
+
+  private long getLastValue() {
+    return Arrays.stream(getValues()).max().orElseThrow();
+  }
+
+  /**
+   * Returns whether this writer alone can tell the restart of a server from its restore. It has
+   * then tried to write until the server ended, or the data is that of a clean shutdown, after
+   * which any save would have needed another epoch.
+   */
+  boolean hasSeenServerEnd(SqlDialect dialect, Connection connection) throws SQLException {
+    long lastValue = dialect.queryNumber(connection, "SELECT " + LAST_VALUE_SQL);
+    return (hasWritten && getLastValue() >= lastValue - MAX_WRITE_GAP_MILLIS)
+        || dialect.queryNumber(connection, WAS_SHUT_DOWN_SQL) == 1;
+  }
+
+  /**
+   * Records that this writer has found its saves on the process of {@code server}, and returns the
+   * recent writers that have not.
+   */
+  List<String> confirmInstance(SqlDialect dialect, Connection connection, StoreServer server)
+      throws SQLException {
+    byte[] tag = server.instance().getBytes(StandardCharsets.UTF_8);
+    if (getLastValue() != 0) {
+      dialect.queryNumber(
+          connection,
+          SqlDialect.INSERT_SQL
+              + "VALUES ('kinetra.counter', ?, 0, 0, ?) ON CONFLICT (kind, name) DO UPDATE"
+              + " SET state = excluded.state WHERE stored.state <> excluded.state RETURNING 1",
+          (writerName + INSTANCE_SUFFIX).getBytes(StandardCharsets.UTF_8),
+          tag);
+    }
+    String selectSql = "SELECT " + WRITER_NAME_SQL + FROM_COUNTERS_SQL;
+    return dialect.query(
+        connection,
+        selectSql
+            + " AND sequence > 0 AND sequence >= "
+            + RECENT_VALUE_SQL
+            + " EXCEPT "
+            + selectSql
+            + " AND state = ? ORDER BY 1 LIMIT 3",
+        row -> row.getString(1),
+        (Object) tag);
   }
 
   /**
@@ -212,7 +277,7 @@ final class SaveCounters {
   List<String> confirmTimeline(SqlDialect dialect, Connection connection, StoreServer server)
       throws SQLException {
     byte[] tag = getTimelineTag(server);
-    if (Arrays.stream(getValues()).anyMatch(value -> value != 0)) {
+    if (getLastValue() != 0) {
       dialect.queryNumber(
           connection,
           "UPDATE kinetra_checkpoint_v1 SET state = ? WHERE state <> ? AND "
@@ -224,7 +289,8 @@ final class SaveCounters {
     }
     return dialect.query(
         connection,
-        "SELECT DISTINCT split_part(encode(name, 'escape'), '/', 1)"
+        "SELECT DISTINCT "
+            + WRITER_NAME_SQL
             + FROM_COUNTERS_SQL
             + " AND state <> ? AND split_part(encode(state, 'escape'), '/', 1) = ? AND sequence >= "
             + RECENT_VALUE_SQL
@@ -237,6 +303,7 @@ final class SaveCounters {
   private synchronized void confirmValue(int index, long value) {
     confirmedValues[index] = value;
     confirmedNanos = System.nanoTime();
+    hasWritten = true;
     listener.accept(listRecordedValues());
   }
 

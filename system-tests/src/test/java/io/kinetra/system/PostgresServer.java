@@ -172,6 +172,10 @@ final class PostgresServer implements AutoCloseable {
         "-h 127.0.0.1 -p " + port + " -c unix_socket_directories=''");
   }
 
+  void shutDown() throws IOException, InterruptedException {
+    runTool("pg_ctl", "stop", "-D", "data", "-m", "fast");
+  }
+
   /** Ends the server without a shutdown checkpoint, so that the next start replays its log. */
   void crash() throws IOException, InterruptedException {
     runTool("pg_ctl", "stop", "-D", "data", "-m", "immediate");

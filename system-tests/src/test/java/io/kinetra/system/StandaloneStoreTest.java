@@ -16,7 +16,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that no node calls, on a server that lacks a confirmed save. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -181,9 +180,6 @@ class StandaloneStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S5: rows that are set back without their writers' counters are not detected",
-      withExceptions = AssertionError.class)
   void detectsARollbackAtTheSameAddressAlthoughTheLastSaveWasOfANewName() throws Exception {
     save(writer, "a", 2);
     save(writer, "new", 1);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.node.KinetraNode;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL server that may lack confirmed saves serves nothing until it is accepted. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -305,9 +306,6 @@ class StoreRollbackTest {
 
   /** The snapshot has this node's last write, and the other node has saved after it. */
   @Test
-  @ExpectedToFail(
-      value = "one witness suffices for a restarted server, although another recent writer is down",
-      withExceptions = AssertionError.class)
   void waitsForEachRecentWriterOnARestartedServer() throws Exception {
     node.crash();
     primary.execute(
@@ -322,6 +320,69 @@ class StoreRollbackTest {
 
       assertThat(isReadyBeforeLastingRefusal(restarted)).isFalse();
     }
+  }
+
+  /** Adds a writer that is down, and whose last write is {@code delayMillis} after this node's. */
+  private void addWriter(int delayMillis) throws Exception {
+    primary.execute(
+        "INSERT INTO kinetra_checkpoint_v1 SELECT kind, 'other:1/0', 0, sequence + "
+            + delayMillis
+            + ", state FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'"
+            + " ORDER BY 4 DESC LIMIT 1");
+  }
+
+  @Test
+  void continuesOnceEachRecentWriterHasCheckedTheRestartedServer() throws Exception {
+    node.crash();
+    addWriter(0);
+    primary.crash();
+    primary.start();
+    node.start(primary.getUrl());
+    node.waitForRefusal("wait for the nodes [other:1]");
+
+    primary.execute(
+        "INSERT INTO kinetra_checkpoint_v1 SELECT kind, 'other:1/instance', 0, 0, state"
+            + " FROM kinetra_checkpoint_v1 WHERE name LIKE '%/instance'");
+
+    assertThat(node.spendCoins("a", 1)).isEqualTo(2);
+  }
+
+  @Test
+  void continuesWithoutAnotherWriterIfItHasWrittenUntilTheServerCrashed() throws Exception {
+    addWriter(0);
+    primary.crash();
+    primary.start();
+
+    assertThat(node.spendCoins("a", 1)).isEqualTo(2);
+  }
+
+  @Test
+  void continuesWithoutAnotherWriterAfterAShutdownOfTheServer() throws Exception {
+    node.stop();
+    addWriter(0);
+    primary.shutDown();
+    primary.start();
+    node.start(primary.getUrl());
+
+    assertThat(node.spendCoins("a", 1)).isEqualTo(2);
+  }
+
+  /** The lock keeps this node from writing, as a split would, while the other node writes on. */
+  @Test
+  void waitsForAnotherWriterIfItHasNotWrittenUntilTheServerCrashed() throws Exception {
+    String counterSql = " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
+    try (Connection locker = DriverManager.getConnection(primary.getUrl())) {
+      locker.setAutoCommit(false);
+      locker.createStatement().execute("SELECT" + counterSql + " FOR UPDATE");
+      addWriter(4_000);
+      String isPastSql = "SELECT (max(sequence) < extract(epoch FROM now()) * 1000)::int";
+      waitUntil(() -> primary.queryNumber(isPastSql + counterSql) == 1);
+      primary.crash();
+      locker.abort(Runnable::run);
+    }
+    primary.start();
+
+    node.waitForRefusal("wait for the nodes [other:1]");
   }
 
   /**
