@@ -27,6 +27,7 @@ public final class ClusterBuilder {
   int spareNodeCount;
   int storeRowRate;
   long storeLatencyNanos;
+  long storeJitterNanos;
 
   private final long seed;
   private final int nodeCount;
@@ -101,10 +102,17 @@ public final class ClusterBuilder {
 
   /** Delays each batch of calls of the checkpoint store by {@code latency}; the default is 0. */
   public ClusterBuilder setStoreLatency(Duration latency) {
-    if (latency.isNegative()) {
-      throw new IllegalArgumentException("latency=" + latency + " must not be negative");
+    return setStoreLatency(latency, latency);
+  }
+
+  /** Delays each batch by a uniformly random time, as a wait for a connection would. */
+  public ClusterBuilder setStoreLatency(Duration minLatency, Duration maxLatency) {
+    if (minLatency.isNegative() || maxLatency.compareTo(minLatency) < 0) {
+      throw new IllegalArgumentException(
+          "minLatency=" + minLatency + " must be between 0 and maxLatency=" + maxLatency);
     }
-    storeLatencyNanos = latency.toNanos();
+    storeLatencyNanos = minLatency.toNanos();
+    storeJitterNanos = maxLatency.minus(minLatency).toNanos();
     return this;
   }
 

@@ -49,9 +49,10 @@ final class TestSoftware implements NodeSoftware {
     sinks = List.copyOf(builder.sinks);
     listener = builder.listener;
     storeCapacity =
-        builder.storeRowRate == 0 && builder.storeLatencyNanos == 0
+        builder.storeRowRate == 0 && builder.storeLatencyNanos + builder.storeJitterNanos == 0
             ? null
-            : new StoreCapacity(builder.storeRowRate, builder.storeLatencyNanos);
+            : new StoreCapacity(
+                builder.storeRowRate, builder.storeLatencyNanos, builder.storeJitterNanos);
   }
 
   void addInvariant(String description, BooleanSupplier condition) {

@@ -104,6 +104,22 @@ class BusyStoreTest {
   void admitsAllStartsAgainAfterABurstOnADistantStore(boolean isReplicated, int latencyMillis) {
     actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
     startCluster(SimulatedCluster.builder(1, 3).setStoreLatency(Duration.ofMillis(latencyMillis)));
+    assertRecoveryAfterBurst();
+  }
+
+  /** A start then takes longer than three times the least latencies, however few are admitted. */
+  @ParameterizedTest
+  @CsvSource({"false, 100, 400", "true, 100, 400", "false, 60, 330"})
+  void admitsAllStartsAgainAlthoughBatchesWaitForConnections(
+      boolean isReplicated, int minMillis, int maxMillis) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    startCluster(
+        SimulatedCluster.builder(1, 3)
+            .setStoreLatency(Duration.ofMillis(minMillis), Duration.ofMillis(maxMillis)));
+    assertRecoveryAfterBurst();
+  }
+
+  private void assertRecoveryAfterBurst() {
     createActorsForSeconds(2);
     actors.cluster.execute(0, system -> createActors(system, 12_000, Placement.LOCAL));
     createActorsForSeconds(15);

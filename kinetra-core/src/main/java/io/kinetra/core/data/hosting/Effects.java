@@ -369,8 +369,8 @@ public final class Effects extends DataComponent {
     first.queue.observeDuration(batch.size(), first.isBackground, durationNanos);
     if (result.isSuccess()) {
       first.queue.recordProgress(time.getNowNanos());
-      if (first.startingActor != null && batch.size() < EffectQueue.MIN_BULK_BATCH_COUNT) {
-        startLimiter.observeLatency(first.queue.isRestore, durationNanos);
+      if (first.startingActor != null) {
+        startLimiter.observeBatch(first.queue.isRestore, batch.size(), durationNanos);
       }
     }
     List<EffectResult> results =

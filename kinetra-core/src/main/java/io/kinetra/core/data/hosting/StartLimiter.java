@@ -18,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * saturated, only as many may be unfinished as it has restored in the last window, which is
  * therefore about the time that a start takes. The limit can only grow if the window exceeds the
  * latency of a start, so a distant store has a longer one.
+ *
+ * <p>That count also falls because of the limit itself, if waits for batches and connections make
+ * each start outlast the window. So the limit is at least what the store has lately shown that it
+ * can finish without any load: one such batch for each latency of the window.
  */
 final class StartLimiter extends DataComponent {
   /** Half of the time for which a request waits for a restore. */
@@ -49,8 +53,8 @@ final class StartLimiter extends DataComponent {
       new Object2LongLinkedOpenHashMap<>(0);
   private final Object2LongLinkedOpenHashMap<HostedActor> writeDeadlinesByActor =
       new Object2LongLinkedOpenHashMap<>(0);
-  private final RecentMinimum restoreLatency = new RecentMinimum();
-  private final RecentMinimum writeLatency = new RecentMinimum();
+  private final BatchMeter restores = new BatchMeter();
+  private final BatchMeter writes = new BatchMeter();
   private long saturationEndNanos = Long.MIN_VALUE;
   private long windowEndNanos = Long.MIN_VALUE;
   private boolean isExpiryScheduled;
@@ -85,13 +89,20 @@ final class StartLimiter extends DataComponent {
             || (count > saturationCount
                 && nowNanos - startNanosByCall.getLong(startNanosByCall.firstKey())
                     > computeWindowNanos());
-    int limit = Math.max(MIN_LIMIT, Math.max(restoredCount, previousRestoredCount));
-    if (isSaturated && count + admittedCount >= limit) {
+    if (isSaturated && count + admittedCount >= computeLimit(nowNanos)) {
       saturationEndNanos = nowNanos + SATURATION_NANOS;
       return refusal;
     }
     admittedCount++;
     return null;
+  }
+
+  private long computeLimit(long nowNanos) {
+    long restoreCount = restores.getUnloadedCount(nowNanos, 0);
+    long batchCount = Math.min(restoreCount, writes.getUnloadedCount(nowNanos, restoreCount));
+    long unloadedLimit = Math.min(saturationCount, 2 * LATENCIES_PER_WINDOW * batchCount);
+    return Math.max(
+        Math.max(MIN_LIMIT, unloadedLimit), Math.max(restoredCount, previousRestoredCount));
   }
 
   void addRestore(Call<?> call) {
@@ -129,13 +140,14 @@ final class StartLimiter extends DataComponent {
     }
   }
 
-  /** Takes the time in the store of a batch of starts that was too short to load the store. */
-  void observeLatency(boolean isRestore, long latencyNanos) {
-    (isRestore ? restoreLatency : writeLatency).addSample(time.getNowNanos(), latencyNanos);
+  /** Takes the time in the store of a batch of starts that has succeeded. */
+  void observeBatch(boolean isRestore, int callCount, long durationNanos) {
+    long epochId = cluster.getView().getStoreEpoch().id();
+    (isRestore ? restores : writes).addBatch(time.getNowNanos(), epochId, callCount, durationNanos);
   }
 
   private long computeWindowNanos() {
-    long nanos = LATENCIES_PER_WINDOW * (restoreLatency.getValue() + writeLatency.getValue());
+    long nanos = LATENCIES_PER_WINDOW * (restores.getLatencyNanos() + writes.getLatencyNanos());
     return Math.max(MIN_WINDOW_NANOS, Math.min(nanos, MAX_WINDOW_NANOS));
   }
 
