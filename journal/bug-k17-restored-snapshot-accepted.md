@@ -16,20 +16,27 @@
 
 **Cause.** Any writer of the database's last 10 s vouched for a restarted PostgreSQL server, even one that had been down for all the saves that the snapshot lacks.
 
-**Fix.** One writer suffices only if it has seen the server end: its present process wrote within 3 s of the database's last write. Otherwise each recent writer must find its saves, and records that in a row of its own
+**Fix.** One writer suffices only if it has seen the server end: its present process wrote within 3 s of the other nodes' last write. Otherwise each recent writer must find its saves, and records that in a row of its own
 (`SaveCounters.confirmInstance`). After a clean shutdown one recent writer still suffices, since any later save would have begun an epoch that the view knows. The server shows such a start by not resetting `pg_stat_archiver`.
 
 **Wrong guess.** The first entry expected this to need wire version 7. Release 0.4.0 ignores the new row, and in a mixed cluster its nodes begin the epoch by their own rule.
 
-**Tests.** `StoreRollbackTest.waitsForEachRecentWriterOnARestartedServer`, the former expected failure, and the four after it.
+**Tests.** `StoreRollbackTest.waitsForEachRecentWriterOnARestartedServer`, the former expected failure, and those after it.
 
 **Cost.** If the database and all nodes crash, and a node that wrote then never returns with its data directory, the operator must run `store accept`. One more row for each node.
 
-## What no fix can keep
+## What remains
 
 Node B runs throughout, and reaches the database until time t. In one run, the machine with the database and node A loses power at t, and only the database returns. In the other, a snapshot is taken at t, B loses its connection,
-A confirms a save and crashes, and the snapshot is restored. The database's bytes are equal, and so are B's inputs, unless A tells a peer of each save before it confirms it, which makes that peer a second store.
-So B serves in both runs or in neither. In the first, a crash of one machine must be survived without an operator (S6), so B serves. What remains therefore needs a snapshot from the 3 s around B's last write.
+A confirms a save and crashes, and the snapshot is restored. The database's bytes are equal, and so are B's inputs, so B serves in both runs or in neither. The first is one ordinary fault, after which S7 requires B to serve.
+So a snapshot is still served if it lies in the 3 s after the last write of each running node, and the node that saved after it stays down. The finder's script for PostgreSQL pauses the other nodes for just that moment, and still fails.
+
+| Option | Not taken, because |
+|---|---|
+| Always wait for every recent writer | The loss of that one machine, or a node's loss during a crash of the database, stops all saves and makes all nodes unready until an operator acts |
+| A peer acknowledges each batch's counter before its saves are confirmed | This separates the runs, and is the only way to. It adds a round trip to every save, and makes each depend on a second node. It was not built |
+
+`StoreRollbackTest.refusesASnapshotFromJustAfterItsLastWrite` is the expected failure, and the test before it is the first run.
 
 ## A single row that SQL sets back
 

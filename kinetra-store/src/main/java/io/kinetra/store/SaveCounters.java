@@ -57,12 +57,11 @@ final class SaveCounters {
   private static final long MAX_WRITE_GAP_MILLIS = 3_000;
 
   /** A row from before the server's clock was set back must not make all others seem old. */
+  private static final String PAST_COUNTERS_SQL =
+      FROM_COUNTERS_SQL + " AND sequence <= " + PostgresDialect.NOW_SQL;
+
   private static final String LAST_VALUE_SQL =
-      "(SELECT coalesce(max(sequence), 0)"
-          + FROM_COUNTERS_SQL
-          + " AND sequence <= "
-          + PostgresDialect.NOW_SQL
-          + ")";
+      "(SELECT coalesce(max(sequence), 0)" + PAST_COUNTERS_SQL + ")";
 
   private static final String RECENT_VALUE_SQL = LAST_VALUE_SQL + " - " + RECENCY_MILLIS;
 
@@ -236,7 +235,11 @@ final class SaveCounters {
    * which any save would have needed another epoch.
    */
   boolean hasSeenServerEnd(SqlDialect dialect, Connection connection) throws SQLException {
-    long lastValue = dialect.queryNumber(connection, "SELECT " + LAST_VALUE_SQL);
+    long lastValue =
+        dialect.queryNumber(
+            connection,
+            "SELECT max(sequence)" + PAST_COUNTERS_SQL + " AND name <> ALL (?::bytea[])",
+            listRowNames());
     return (hasWritten && getLastValue() >= lastValue - MAX_WRITE_GAP_MILLIS)
         || dialect.queryNumber(connection, WAS_SHUT_DOWN_SQL) == 1;
   }

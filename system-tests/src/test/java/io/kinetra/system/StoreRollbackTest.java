@@ -15,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A PostgreSQL server that may lack confirmed saves serves nothing until it is accepted. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -24,6 +25,8 @@ class StoreRollbackTest {
   private static final String OUTDATED = "is a former primary or an older copy";
   private static final String UNCONFIRMED = "has restarted or failed over";
   private static final String LOST_SAVES = "has lost confirmed saves";
+  private static final String FROM_COUNTERS_SQL =
+      " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
   private static final long LASTING_REFUSAL_NANOS = 20_000_000_000L;
 
   @AutoClose private final PostgresServer primary = new PostgresServer();
@@ -356,6 +359,38 @@ class StoreRollbackTest {
     assertThat(node.spendCoins("a", 1)).isEqualTo(2);
   }
 
+  /** This node has the same inputs as in the test above. The lock stands for a short pause. */
+  @Test
+  @ExpectedToFail(
+      value = "K17: only a peer's acknowledgement of each save would tell this from a power loss",
+      withExceptions = AssertionError.class)
+  void refusesASnapshotFromJustAfterItsLastWrite() throws Exception {
+    String epochSql =
+        "SELECT sequence FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_epoch'";
+    long epochId = primary.queryNumber(epochSql);
+    try (Connection locker = lockCounters()) {
+      addWriter(0);
+      try (PostgresServer snapshot = primary.createSnapshot()) {
+        primary.execute(
+            "UPDATE kinetra_checkpoint_v1 SET sequence = sequence + 1 WHERE name = 'other:1/0'");
+        primary.crash();
+        locker.abort(Runnable::run);
+        snapshot.startInPlaceOf(primary);
+
+        waitUntil(() -> snapshot.queryNumber(epochSql) != epochId || node.hasProblem("[other:1]"));
+        assertThat(snapshot.queryNumber(epochSql)).isEqualTo(epochId);
+      }
+    }
+  }
+
+  /** Returns a connection whose transaction keeps the node from raising its counters. */
+  private Connection lockCounters() throws Exception {
+    Connection locker = DriverManager.getConnection(primary.getUrl());
+    locker.setAutoCommit(false);
+    locker.createStatement().execute("SELECT" + FROM_COUNTERS_SQL + " FOR UPDATE");
+    return locker;
+  }
+
   @Test
   void continuesWithoutAnotherWriterAfterAShutdownOfTheServer() throws Exception {
     node.stop();
@@ -370,13 +405,10 @@ class StoreRollbackTest {
   /** The lock keeps this node from writing, as a split would, while the other node writes on. */
   @Test
   void waitsForAnotherWriterIfItHasNotWrittenUntilTheServerCrashed() throws Exception {
-    String counterSql = " FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.counter'";
-    try (Connection locker = DriverManager.getConnection(primary.getUrl())) {
-      locker.setAutoCommit(false);
-      locker.createStatement().execute("SELECT" + counterSql + " FOR UPDATE");
+    try (Connection locker = lockCounters()) {
       addWriter(4_000);
       String isPastSql = "SELECT (max(sequence) < extract(epoch FROM now()) * 1000)::int";
-      waitUntil(() -> primary.queryNumber(isPastSql + counterSql) == 1);
+      waitUntil(() -> primary.queryNumber(isPastSql + FROM_COUNTERS_SQL) == 1);
       primary.crash();
       locker.abort(Runnable::run);
     }

@@ -55,9 +55,13 @@ final class WalletNode implements AutoCloseable {
     node.acceptStore();
   }
 
+  boolean hasProblem(String reason) {
+    return node.findServiceProblems().toString().contains(reason);
+  }
+
   /** Waits until the node names {@code reason}, and checks that it then confirms nothing. */
   void waitForRefusal(String reason) throws Exception {
-    waitUntil(() -> node.findServiceProblems().toString().contains(reason));
+    waitUntil(() -> hasProblem(reason));
     assertThat(requestPurchase("a", 0).get()).isNotInstanceOf(Outcome.Ok.class);
     assertThat(node.getStatus().isReady()).isFalse();
   }
