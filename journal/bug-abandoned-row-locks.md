@@ -23,5 +23,6 @@ process commits to the log meanwhile is overwritten in the first run, and it mus
 | Continue on a copy of the file | Not built. The nodes must agree on one copy while the copier can freeze too, and backups and nodes of 0.2.0 would use the stale file |
 
 **Test.** `AbandonedLockTest`, which for SQLite asserts that the save fails, and that saves continue after the holder's end.
+That is the test of the refusal. The expected failure beside it demanded what the argument above excludes, and is removed.
 
 **Cost.** Each node with durable kinds reads `pg_stat_activity` every 10 s.
