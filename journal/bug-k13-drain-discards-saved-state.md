@@ -39,4 +39,5 @@ A stop of all hosts still drops saved states, because that is how an operator re
 
 A save of an actor without replication exists on the database and in its host's memory. If the standby lacks it, and the host crashes before it has saved again, no remaining process has the save or any record of it.
 The remaining processes then have the same inputs as in a run without that save, so they cannot name the actor either. The same holds for an actor that ends before its node can notice the outage, unless every stop waited for every standby.
-`store accept` prints this. `keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain` is an expected failure. A synchronous standby avoids it.
+Such a wait would be a synchronous standby, which avoids the loss. Without one, the cluster refuses the database until an operator gives its missing saves up, and `store accept` prints this.
+`servesNoOlderStateOfACrashedHostUntilTheOperatorGivesUpItsSaves` replaces the expected failure: nothing older is served before the acceptance, and afterwards exactly the crashed host's actors have gone back.

@@ -21,5 +21,20 @@ A limit that never falls below the threshold would leave 1,024 starts of each no
 **Cost.** A busy store also delays short batches, which lengthens the window. On a simulated store with 1,000 rows a second, the median time to a restore went from 126 to 130 ms,
 and the 99th percentile from 229 to 333 ms. Where an unloaded start takes over 2 s, the limit can still collapse.
 
-**Still open.** After a stall of 5 s on a distant PostgreSQL, only 69 to 84% of the calls succeeded. A factor of 6 (3afc596d) ended that in one run, but failed three cases of `BusyStoreTest`,
-and 74 of 4,940 saves in K51's script. It is reverted.
+## After a stall of 5 s
+
+**Symptom.** Only 62 to 84% of the calls succeeded afterwards. A factor of 6 (3afc596d) ended that in one run, but failed three cases of `BusyStoreTest`, and 74 of 4,940 saves in K51's script. It was reverted.
+
+**Cause.** A log of the batches showed that their time did not depend on their length: 147 ms for 1 row, and 105 ms for 95. They waited for connections, which the polls share, and each call waited for a batch.
+So a start took about the window's 0.62 s at any load. The limit was derived from a count that it had lowered itself, and refusals gained nothing.
+
+**Fix.** `BatchMeter` keeps the longest recent batch of restores, and of first writes, that took at most twice the least time of the store's epoch. The store finishes that many rows without load,
+so the limit is at least one such batch for each of the window's six latencies, up to the threshold of saturation. A busy store has no such batch beyond a few rows, so its limit is as before.
+
+**Wrong guess.** The first attempt doubled the limit while a batch of half the recent demand was that fast. It recovered in only one of three simulated cases: the evidence came and went, and the limit had to grow from 16.
+
+**Result.** In two runs of the script, 94 and 88% of the calls succeeded in the first 5 s, and then all. One run without the fix had 67, 62 and 99%.
+
+**Test.** `BusyStoreTest.admitsAllStartsAgainAlthoughBatchesWaitForConnections`, in which over 3,600 of 4,000 creations were refused.
+
+**Cost.** If a store becomes busy just after it has finished long batches quickly, a node keeps up to 1,024 starts waiting for at most 20 s.

@@ -14,9 +14,6 @@ A recovery that has yet to record its takeover does not yield for 3 s, because i
 | The takeover raises the recovery epoch | A member that has yet to install that view would hear of a higher epoch, and end |
 | The winner takes the store back | It ends the actors of the only side that could serve |
 
-**What remains.** If the recovery with the store has no quorum when they meet, its nodes join the other one. That cannot know whether more of them run elsewhere, and refuses the store until an operator accepts it.
-`StoreEpochTest.confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum` is the expected failure.
-
 **Tests.** Three of `StoreEpochTest`. Their first version had its saves confirmed without the fix: the fenced side also had the later founding, so the node that had begun the row took the store over again.
 
 ## An actor resumed after another owner
@@ -25,3 +22,15 @@ A recovery that has yet to record its takeover does not yield for 3 s, because i
 that view. So a suspended actor resumed although its name had had an owner there (S4).
 
 **Fix.** Such a member reports no bound, as under `available`, and its actors stop as `LOST`. **Test.** `StoreEpochTest.resumesNoActorOfARecoveryThatYieldsToALowerView` failed before it.
+
+## The store stayed with a recovery that had ended
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| The inspection of a recovery that had crashed reached a stalled store after that of its successor | The successor was entitled to take the store over again, but only an inspection does that, and it ran once for each generation | The guard tells `StoreInspector` whenever its next step needs one | `scenarios/regressions/late-store-takeover.yaml`. Of 101 seeds over 10 failed before, and none of 201 afterwards |
+| The recovery with the store had no quorum when the two met, so its nodes joined the other | That one could not know whether more of them ran | A node that has changed sides keeps its last view. Once all of that view's members have joined, it does what `store accept` would | `StoreEpochTest.confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum`, the former expected failure, and the test after it |
+
+Members that only a later view of the ended recovery had are among those that the operator of the other has declared dead, and are fenced like any hidden member.
+The row must have replaced the view's own epoch on the same server process, or a node with another URL could leave a copy that has the saves. An epoch's id is a hash of its server, so a node that never served in it can check that (`EpochRulesTest`).
+
+**Still the operator's.** If a member of the ended recovery never returns, all of them have restarted, or the database has, the store stays refused until `store accept`. While one is missing, nothing tells it from a hidden member with a quorum.

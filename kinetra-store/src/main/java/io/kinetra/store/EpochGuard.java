@@ -60,6 +60,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile StoreEpochLink.@Nullable Refusal refusal;
   private volatile boolean wasVerified;
   private volatile boolean isTakenOver;
+  private volatile boolean isInspectionDue;
   private volatile Acceptance acceptance = Acceptance.NONE;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
@@ -183,6 +184,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   }
 
   @Override
+  public boolean isInspectionDue() {
+    return isInspectionDue;
+  }
+
+  @Override
   public boolean wasVerified() {
     return wasVerified;
   }
@@ -264,6 +270,10 @@ final class EpochGuard implements StoreEpochLink.Guard {
     Verdict verdict =
         rules.decide(
             link.isUnattended() || (rules.isNewToStore() && !table.mayBeInUse(reading.row())));
+    isInspectionDue =
+        !mayTakeOver
+            && (verdict instanceof EpochRules.Wait
+                || (verdict instanceof EpochRules.Adopt && link.isUnattended()));
     if (!checkVerdict(rules, verdict, purpose, policy)) {
       return null;
     }

@@ -73,7 +73,9 @@ record EpochRules(
   private Verdict decideCurrentRow(EpochRow row) {
     boolean isOwnFounding = row.foundingId() == known.foundingId() || !membership.isExclusive();
     if (!isOwnFounding && !isPredecessor(row)) {
-      return new Refuse(EpochRefusal.OTHER_RECOVERY);
+      return isMergedSuccessor(row)
+          ? takeOver(createAcceptedRow())
+          : new Refuse(EpochRefusal.OTHER_RECOVERY);
     }
     if (row.id() != known.id() && row.parentNumber() < known.number()) {
       return new Refuse(EpochRefusal.OUTDATED);
@@ -162,6 +164,18 @@ record EpochRules(
             && (row.foundingId() == 0 || row.memberId() == membership.memberId()));
   }
 
+  /**
+   * Returns whether {@code row} is that of a recovery whose members have all joined this one, and
+   * has replaced the known epoch on this server. That epoch's id is a hash of its server and its
+   * accepted number, so a match excludes a copy, a restart and an acceptance since.
+   */
+  private boolean isMergedSuccessor(EpochRow row) {
+    return row.foundingId() != 0
+        && row.foundingId() == membership.mergedFoundingId()
+        && row.number() > known.number()
+        && known.id() == computeId(known.number(), known.parentNumber(), row.acceptedNumber());
+  }
+
   /** Returns null if the server has every save that {@code earlier} has confirmed. */
   private @Nullable EpochRefusal checkServer(StoreServer earlier) {
     StoreServer server = reading.server();
@@ -197,9 +211,7 @@ record EpochRules(
     // Without a server there are no copies, and an accepted one stands for all earlier epochs.
     boolean followsRow = acceptedNumber == number || reading.server().equals(StoreServer.UNKNOWN);
     long parentNumber = followsRow ? number - 1 : known.number();
-    long id =
-        Hashing.komihash5_0()
-            .hashBytesToLong(createRow(number, 0, parentNumber, acceptedNumber, 0).toBytes());
+    long id = computeId(number, parentNumber, acceptedNumber);
     EpochRow row = reading.row();
     return createRow(number, id, parentNumber, acceptedNumber, membership.memberId())
         .withDecidedEpochs(row == null ? DecidedEpochs.NONE : row.decidedEpochs());
@@ -217,6 +229,11 @@ record EpochRules(
         memberId,
         reading.server(),
         DecidedEpochs.NONE);
+  }
+
+  private long computeId(long number, long parentNumber, long acceptedNumber) {
+    return Hashing.komihash5_0()
+        .hashBytesToLong(createRow(number, 0, parentNumber, acceptedNumber, 0).toBytes());
   }
 
   /** A store without an id may be this node's own instance, which no other member has written. */

@@ -52,6 +52,24 @@ class EpochRulesTest {
   }
 
   @Test
+  void takesTheStoreBackFromAMergedRecoveryOnlyOnTheServerOfItsOwnEpoch() {
+    EpochRow own = ((Raise) decide(createEpoch(3, true), createRow(3, 2, 1, 1), SERVER)).next();
+    StoreEpoch known = own.toViewEpoch(STORE_ID, FOUNDING_ID);
+    long otherFoundingId = FOUNDING_ID + 1;
+    EpochRow row = createRow(5, 3, otherFoundingId, MEMBER_ID + 1);
+    StoreMembership merged =
+        new StoreMembership(CLUSTER_ID, MEMBER_ID, 1, "host:1", known, true, true, otherFoundingId);
+    Reading onCopy = new Reading(STORE_ID, row, createServer("copy", "elsewhere", 0));
+    Refuse refusal = new Refuse(EpochRefusal.OTHER_RECOVERY);
+
+    assertThat(
+            new EpochRules(merged, known, new Reading(STORE_ID, row, SERVER), true).decide(false))
+        .isInstanceOf(Raise.class);
+    assertThat(new EpochRules(merged, known, onCopy, true).decide(false)).isEqualTo(refusal);
+    assertThat(decide(known, row, SERVER)).isEqualTo(refusal);
+  }
+
+  @Test
   void adoptsALaterEpochOnlyIfItFollowsTheViews() {
     StoreEpoch known = createEpoch(3, false);
 

@@ -39,6 +39,7 @@ abstract class AcceptanceFixture {
       DurableKind.of("wallet", Codecs.LONG, () -> 0L, Codecs.LONG, Codecs.LONG, Wallet::new);
   ActorKind<Long, Long> kind;
   SimulatedCluster cluster;
+  long seed = 1;
   int cutOffNode = -1;
   boolean isCutOff;
 
@@ -79,7 +80,7 @@ abstract class AcceptanceFixture {
   void startCluster(int nodeCount) {
     kind = definition.toKind();
     cluster =
-        SimulatedCluster.builder(1, nodeCount)
+        SimulatedCluster.builder(seed, nodeCount)
             .addNodeApplication(node -> store.connect(() -> isCutOff || node == cutOffNode))
             .addApplication(builder -> builder.addKind(kind))
             .start();

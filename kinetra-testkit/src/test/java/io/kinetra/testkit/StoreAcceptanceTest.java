@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,19 +160,28 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertThat(askAll(READ)).containsOnly(15L);
   }
 
+  /** Only the former primary and the failed host had these saves, or any trace of them. */
   @Test
-  @ExpectedToFail(
-      value = "K13: only the former primary and the failed host had the save, or any trace of it",
-      withExceptions = AssertionError.class)
-  void keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain() throws Exception {
+  void servesNoOlderStateOfACrashedHostUntilTheOperatorGivesUpItsSaves() throws Exception {
     startCluster(3);
+    List<Long> expected =
+        IntStream.range(0, NAME_COUNT)
+            .mapToObj(index -> findHost("w" + index) == 2 ? 10L : 15L)
+            .toList();
     failPrimary();
-
-    acceptStandby();
+    store.promoteStandby();
     cluster.crash(2);
     runSeconds(10);
 
-    assertThat(askAll(READ)).containsOnly(15L);
+    for (int index = 0; index < NAME_COUNT; index++) {
+      if (cluster.ask(0, kind.getRef("w" + index), READ) instanceof Outcome.Ok<Long> ok) {
+        assertThat(ok.value()).isEqualTo(15);
+      }
+    }
+    store.acceptStore(cluster);
+    runSeconds(10);
+
+    assertThat(askAll(READ)).isEqualTo(expected).contains(10L, 15L);
   }
 
   @Test
@@ -333,6 +343,7 @@ class StoreAcceptanceTest extends AcceptanceFixture {
       value = "a replicated sender that has lost its state repeats the message despite the mark",
       withExceptions = AssertionError.class)
   void repeatsNoReplicatedMessageAfterRestartsBeforeTheAcceptance() throws Exception {
+    seed = 3;
     definition = definition.withReplication();
     repeatsNoDurableMessageAfterRestartsBeforeTheAcceptance();
   }
@@ -373,18 +384,45 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     }
   }
 
+  /** Until it reaches the store, it has the inputs of an outage, in which it must answer. */
   @Test
-  @ExpectedToFail(
-      value = "a cluster that cannot reach its store cannot tell a takeover from an outage",
-      withExceptions = AssertionError.class)
-  void answersNoReadAfterATakeoverThatItCannotSee() {
+  void answersNoReadFromItsFirstContactWithAStoreThatWasTakenOver() {
     startCluster(1);
     isCutOff = true;
+    runSeconds(10);
+    assertThat(askAll(READ)).as("the reads of an outage").containsOnly(10L);
 
     saveInSecondCluster();
+    isCutOff = false;
+    runSeconds(3);
+
+    assertThat(countAnsweredReads()).isZero();
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void answersNoReadOnANodeThatLearnsOfATakeoverOnlyFromAMember(boolean isReplicated)
+      throws Exception {
+    definition = isReplicated ? definition.withReplication() : definition;
+    startCluster(3);
+    cutOffNode = 2;
     runSeconds(10);
 
-    assertThat(cluster.ask(0, kind.getRef("w0"), READ)).isNotInstanceOf(Outcome.Ok.class);
+    saveInSecondCluster();
+    runSeconds(3);
+    assertThat(countAnsweredReads()).isZero();
+
+    store.acceptStore(cluster);
+    runSeconds(10);
+    var unused = countAnsweredReads();
+    runSeconds(5);
+    assertThat(askAll(READ)).containsOnly(110L);
+  }
+
+  private long countAnsweredReads() {
+    return IntStream.range(0, NAME_COUNT)
+        .filter(index -> cluster.ask(0, kind.getRef("w" + index), READ) instanceof Outcome.Ok)
+        .count();
   }
 
   /** The failovers precede the takeover if {@code hasOutage}, so their rows lack the new claims. */

@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which founding of a cluster may use the store. */
 class StoreEpochTest {
@@ -207,9 +206,6 @@ class StoreEpochTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the fenced recovery cannot know whether more nodes of the store's owner run",
-      withExceptions = AssertionError.class)
   void confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum() {
     try (SimulatedCluster cluster = startSecondRecovery(0)) {
       cluster.runFor(Duration.ofSeconds(10)).crash(3).runFor(Duration.ofSeconds(10));
@@ -217,6 +213,27 @@ class StoreEpochTest {
       cluster.heal().restart(3).runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(15));
 
       assertThat(countConfirmedSaves(cluster, 0)).isEqualTo(NAME_COUNT);
+    }
+  }
+
+  /** Node 3 may still run, and may have gained a quorum that the others do not reach. */
+  @Test
+  void takesTheStoreBackOnlyOnceAllMembersOfItsOwnerHaveJoined() {
+    try (SimulatedCluster cluster = startSecondRecovery(0)) {
+      assertThat(countConfirmedSaves(cluster.runFor(Duration.ofSeconds(10)), 3))
+          .isEqualTo(NAME_COUNT);
+      cluster.crash(3).runFor(Duration.ofSeconds(10));
+
+      cluster.heal().runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(15));
+      assertThat(countConfirmedSaves(cluster, 0)).isZero();
+      cluster.restart(3).runUntilConverged(TIMEOUT).runFor(Duration.ofSeconds(15));
+
+      for (int index = 0; index < NAME_COUNT; index++) {
+        assertThat(cluster.ask(0, SUM.getRef("n" + index), 0L))
+            .isInstanceOfSatisfying(Outcome.Ok.class, ok -> assertThat(ok.value()).isEqualTo(2L));
+      }
+      assertThat(cluster.finish().violations())
+          .noneMatch(violation -> violation.invariant().equals("S5"));
     }
   }
 

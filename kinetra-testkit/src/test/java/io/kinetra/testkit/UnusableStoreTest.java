@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node has another store than the cluster's, or cannot reach it. */
 class UnusableStoreTest {
@@ -175,9 +174,6 @@ class UnusableStoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S7: each claim that succeeds ends the search for a member whose saves succeed",
-      withExceptions = AssertionError.class)
   void savesThroughAnotherMemberWhileItsOwnClaimsSucceedAndSavesFail() {
     try (SimulatedCluster cluster = startCluster(1)) {
       addToCounters(cluster, 1);

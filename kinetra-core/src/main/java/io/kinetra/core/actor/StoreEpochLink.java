@@ -45,6 +45,9 @@ public final class StoreEpochLink {
     /** Returns whether another cluster or recovery has the store now. */
     boolean isTakenOver();
 
+    /** Returns whether the latest comparison has ended at a step that only an inspection takes. */
+    boolean isInspectionDue();
+
     /** Returns whether any comparison has succeeded. */
     boolean wasVerified();
   }

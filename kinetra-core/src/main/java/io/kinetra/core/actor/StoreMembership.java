@@ -10,6 +10,8 @@ import io.kinetra.core.model.StoreEpoch;
  * @param address the node's advertised {@code host:port}
  * @param hasViewEpochs whether views record epochs, as they do from wire version 6
  * @param isExclusive whether the policy lets only one founding of a cluster serve
+ * @param mergedFoundingId the founding that this node has left, if all members of its last view
+ *     there are now members of this one; or 0
  */
 public record StoreMembership(
     long clusterId,
@@ -18,7 +20,19 @@ public record StoreMembership(
     String address,
     StoreEpoch epoch,
     boolean hasViewEpochs,
-    boolean isExclusive) {
+    boolean isExclusive,
+    long mergedFoundingId) {
   static final StoreMembership NONE =
       new StoreMembership(0, 0, 0, "", StoreEpoch.NONE, false, true);
+
+  public StoreMembership(
+      long clusterId,
+      long memberId,
+      int generation,
+      String address,
+      StoreEpoch epoch,
+      boolean hasViewEpochs,
+      boolean isExclusive) {
+    this(clusterId, memberId, generation, address, epoch, hasViewEpochs, isExclusive, 0);
+  }
 }

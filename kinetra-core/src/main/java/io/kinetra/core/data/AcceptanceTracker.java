@@ -31,6 +31,11 @@ public final class AcceptanceTracker extends DataComponent {
   private boolean hasFailure;
   private StoreEpochLink.Acceptance ownReading = StoreEpochLink.Acceptance.NONE;
   private long peerEpochId;
+
+  /** From a peer's report of a takeover until the store answers this node or its peer again. */
+  private boolean isTakeoverReported;
+
+  private int reportedTakeoverCount;
   private long acceptedNumber;
   private long readAcceptedNumber;
   private long firstAcceptedNumber;
@@ -71,6 +76,7 @@ public final class AcceptanceTracker extends DataComponent {
   /** Takes the result of a call to the store, or the success of a probe. */
   public void handleAnswer(boolean isSuccess) {
     hasFailure = !isSuccess;
+    isTakeoverReported &= !isSuccess;
     silenceStartNanos = isSuccess ? time.getNowNanos() : silenceStartNanos;
     poll();
   }
@@ -87,6 +93,13 @@ public final class AcceptanceTracker extends DataComponent {
         recordReading(summary.acceptedNumber(), summary.decidedEpochs());
       }
     }
+  }
+
+  /** Takes a member's report that it refuses the store, which this node does not reach. */
+  public void handlePeerTakeover() {
+    reportedTakeoverCount += isTakenOver() ? 0 : 1;
+    isTakeoverReported = true;
+    hasEarlierSaves = false;
   }
 
   /** Returns the latest epoch that began without the earlier ones' saves, or 0 if none is known. */
@@ -131,12 +144,12 @@ public final class AcceptanceTracker extends DataComponent {
 
   /** Returns how often this node has found that another cluster or recovery has the store. */
   public int getTakeoverCount() {
-    return ownReading.takeoverCount();
+    return ownReading.takeoverCount() + reportedTakeoverCount;
   }
 
   /** Returns whether another cluster or recovery has the store now. */
   public boolean isTakenOver() {
-    return guard != null && guard.isTakenOver();
+    return isTakeoverReported || (guard != null && guard.isTakenOver());
   }
 
   /**

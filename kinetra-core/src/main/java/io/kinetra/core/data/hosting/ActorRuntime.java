@@ -387,6 +387,9 @@ public final class ActorRuntime extends DataComponent {
   public void poll() {
     acceptances.poll();
     claimChecks.poll();
+    if (storeInspector.tryBeginRepeat(time.getNowNanos(), catalog.fencedStores.findEpochLink())) {
+      execute(storeInspector::repeatInspection);
+    }
     replicas.poll();
     evacuator.poll();
     placement.poll();

@@ -6,7 +6,6 @@ import io.kinetra.api.Refusal;
 import io.kinetra.api.StartFailedException;
 import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Call;
-import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.HandOver;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Output;
@@ -82,7 +81,6 @@ final class OutputDispatcher extends DataComponent {
   private final MigrationBuffers buffers;
   private final Effects effects;
   private final Replicas replicas;
-  private final FencedStores stores;
   private final Inheritances inheritances;
   private final Watches watches;
   private final Subscriptions subscriptions;
@@ -99,7 +97,6 @@ final class OutputDispatcher extends DataComponent {
     this.runtime = runtime;
     router = runtime.router;
     timers = new ActorTimers(context, runtime.mailboxes, runtime.claimChecks);
-    stores = runtime.catalog.fencedStores;
     nodeRequests = router.getNodeRequests();
     responder = router.getResponder();
     kinds = runtime.kinds;
@@ -302,7 +299,7 @@ final class OutputDispatcher extends DataComponent {
     call.listener = source == null ? outcomeListener : new PendingCall(source, call);
     if (call.outcome != null) {
       queueOutcome(call);
-    } else if (call.isCallOf(ReplicaEffects.RESTORE) && stores.isTakenOver()) {
+    } else if (call.isCallOf(ReplicaEffects.RESTORE) && runtime.acceptances.isTakenOver()) {
       // A start from a copy does not ask the store, whose new owner may have changed the state.
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (source != null && !source.isEnded() && Replicas.isReplicaCall(call)) {

@@ -8,6 +8,7 @@ import io.kinetra.core.wire.StoreMessages.StoreCall;
 import io.kinetra.core.wire.StoreMessages.StoreResult;
 import io.kinetra.core.wire.link.Records;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,10 @@ final class StoreCallServer extends DataComponent {
   /** Leaves room for the header of a message. */
   static final int MAX_PAYLOAD_LENGTH = Records.MAX_MESSAGE_LENGTH - 512;
 
+  /** Release 0.4.0 takes it for any other failure. */
+  private static final EffectResult TAKEOVER =
+      EffectResult.ofFailure("the checkpoint store was taken over, as another member has found");
+
   private record Caller(int slot, int generation, long callId) {}
 
   private final ApplicationCatalog catalog;
@@ -29,6 +34,10 @@ final class StoreCallServer extends DataComponent {
     super(context);
     this.catalog = catalog;
     this.effectIds = effectIds;
+  }
+
+  static boolean isTakeover(StoreResult result) {
+    return !result.isSuccess() && Arrays.equals(result.bytes(), TAKEOVER.bytes());
   }
 
   /** Starts or fails {@code call}; {@code isStoreFailing} is about this node's own calls. */
@@ -78,7 +87,9 @@ final class StoreCallServer extends DataComponent {
                 + cause));
   }
 
-  private void sendResult(Caller caller, EffectResult result) {
+  private void sendResult(Caller caller, EffectResult ownResult) {
+    EffectResult result =
+        !ownResult.isSuccess() && catalog.fencedStores.isTakenOver() ? TAKEOVER : ownResult;
     if (cluster.getView().getGeneration(caller.slot()) == caller.generation()) {
       sender.send(
           caller.slot(), new StoreResult(caller.callId(), result.isSuccess(), result.bytes()));

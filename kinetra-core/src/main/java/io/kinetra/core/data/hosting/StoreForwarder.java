@@ -4,6 +4,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.EffectResult;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.DataComponent;
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Transitions: LOCAL to SEARCHING when calls have had no answer for a while; SEARCHING to
  * FORWARDING when a peer has answered consecutive probes; back when that peer stops answering; and
  * both to LOCAL when a call to the own store succeeds. A probe only reads, so its success only lets
- * the next call run here as a trial.
+ * the next call run here as a trial. Once a save has failed, only saves count as answers and serve
+ * as trials, because a store may take claims and polls and yet no state.
  */
 public final class StoreForwarder extends DataComponent {
   private static final long CHECK_INTERVAL_NANOS = 500_000_000;
@@ -46,6 +48,7 @@ public final class StoreForwarder extends DataComponent {
 
   private static final String PROBE_NAME = ApplicationCatalog.INSPECT_STORE.name();
   private static final String POLL_NAME = ApplicationCatalog.STORE_EFFECT_PREFIX + "take_wake_ups";
+  private static final String SAVE_SUFFIX = "save";
   private static final EffectResult NO_ANSWER =
       EffectResult.ofFailure("the checkpoint store does not answer");
 
@@ -70,6 +73,13 @@ public final class StoreForwarder extends DataComponent {
   private final LongSet localIds = new LongLinkedOpenHashSet(0);
   private final LongSet abandonedIds = new LongLinkedOpenHashSet(0);
   private final LongSet forwardedIds = new LongLinkedOpenHashSet(0);
+
+  /** The saves among the calls that run here. */
+  private final LongSet saveIds = new LongLinkedOpenHashSet(0);
+
+  /** Until then, a save that has failed here outweighs other calls, unless a later one succeeds. */
+  private long saveFailureEndNanos = Long.MIN_VALUE;
+
   private Phase phase = Phase.LOCAL;
   private boolean isCheckScheduled;
 
@@ -125,12 +135,17 @@ public final class StoreForwarder extends DataComponent {
     acceptances.handleCallStart(effectId);
     boolean isForwarded =
         phase == Phase.FORWARDING && input.length <= StoreCallServer.MAX_PAYLOAD_LENGTH;
-    if (isForwarded && !isTrialDue()) {
+    boolean isSave =
+        effectName.endsWith(SAVE_SUFFIX) || effectName.equals(ReplicaEffects.WRITE_ROW.name());
+    if (isForwarded && !(isTrialDue() && (isSave || !isSaveFailing()))) {
       forwardedIds.add(effectId);
       sendCall(effectId, effectName, input);
     } else {
       trial = isForwarded ? new Trial(effectId, effectName, input) : trial;
       localIds.add(effectId);
+      if (isSave) {
+        saveIds.add(effectId);
+      }
       readableNanos = Long.MAX_VALUE;
       localCallNanos = time.getNowNanos();
       unansweredNanos = Math.min(unansweredNanos, time.getNowNanos());
@@ -148,15 +163,7 @@ public final class StoreForwarder extends DataComponent {
       readableNanos = Math.min(readableNanos, time.getNowNanos());
       acceptances.handleAnswer(/* isSuccess= */ true);
     }
-    boolean isIdle =
-        isProbe
-            && localIds.isEmpty()
-            && abandonedIds.isEmpty()
-            && readableNanos <= time.getNowNanos() - IDLE_NANOS;
-    if ((localIds.remove(effectId) || isIdle) && result.isSuccess()) {
-      phase = Phase.LOCAL;
-      unansweredNanos = localIds.isEmpty() ? Long.MAX_VALUE : time.getNowNanos();
-    }
+    updatePhase(effectId, isProbe, result.isSuccess());
     Trial ended = trial != null && trial.effectId() == effectId ? trial : null;
     trial = ended == null ? trial : null;
     if (ended != null && !isAbandoned && phase == Phase.FORWARDING) {
@@ -165,6 +172,26 @@ public final class StoreForwarder extends DataComponent {
     } else if (!isAbandoned && !isProbe && !server.tryHandleResult(effectId, result)) {
       listener.handleResult(effectId, result);
     }
+  }
+
+  private void updatePhase(long effectId, boolean isProbe, boolean isSuccess) {
+    long nowNanos = time.getNowNanos();
+    boolean isIdle =
+        isProbe
+            && localIds.isEmpty()
+            && abandonedIds.isEmpty()
+            && readableNanos <= nowNanos - IDLE_NANOS;
+    if (saveIds.remove(effectId)) {
+      saveFailureEndNanos = isSuccess ? Long.MIN_VALUE : nowNanos + IDLE_NANOS;
+    }
+    if ((localIds.remove(effectId) || isIdle) && isSuccess && !isSaveFailing()) {
+      phase = Phase.LOCAL;
+      unansweredNanos = localIds.isEmpty() ? Long.MAX_VALUE : nowNanos;
+    }
+  }
+
+  private boolean isSaveFailing() {
+    return time.getNowNanos() < saveFailureEndNanos;
   }
 
   void handleMessage(int slot, DataMessage message) {
@@ -185,6 +212,9 @@ public final class StoreForwarder extends DataComponent {
       acceptances.handlePeerSummary(
           Codecs.fromBytes(ApplicationCatalog.INSPECT_STORE.outputCodec(), result.bytes()));
       acceptances.handleAnswer(/* isSuccess= */ true);
+    }
+    if (phase != Phase.LOCAL && StoreCallServer.isTakeover(result)) {
+      acceptances.handlePeerTakeover();
     }
     peerProbeId = result.id() == peerProbeId ? 0 : peerProbeId;
     if (isCall) {

@@ -13,11 +13,14 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.StoreIds;
 import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the id, the epoch and the highest token of this node's store, and asks for a view that has
- * them. After a founding or a recovery, that read takes the store over.
+ * them. After a founding or a recovery, that read takes the store over. It is repeated whenever the
+ * store's guard needs it, as after a late takeover by an earlier recovery.
  */
 final class StoreInspector {
   private static final long RETRY_NANOS = 1_000_000_000;
@@ -30,6 +33,15 @@ final class StoreInspector {
   private final boolean isExclusive;
   private int generation;
   private long ownStoreId;
+  private @Nullable View publishedView;
+
+  /** This process's last view of an earlier founding. */
+  private @Nullable View formerView;
+
+  /** The inspections that run, or wait for their repetition. */
+  private int pendingCount;
+
+  private long nextRepeatNanos = Long.MIN_VALUE;
 
   /** The view's epoch when the latest successful inspection began. */
   private StoreEpoch inspectedEpoch = StoreEpoch.NONE;
@@ -53,8 +65,27 @@ final class StoreInspector {
               view.getHostName(state.selfSlot()),
               view.getStoreEpoch(),
               /* hasViewEpochs= */ true,
-              isExclusive));
+              isExclusive,
+              findMergedFounding(view)));
     }
+  }
+
+  /** Records {@code view}, and returns {@link StoreMembership#mergedFoundingId}. */
+  private long findMergedFounding(View view) {
+    View previous = publishedView;
+    if (previous != null
+        && previous.getStoreEpoch().foundingId() != view.getStoreEpoch().foundingId()) {
+      formerView = previous;
+    }
+    publishedView = view;
+    return formerView != null && listMemberIds(view).containsAll(listMemberIds(formerView))
+        ? formerView.getStoreEpoch().foundingId()
+        : 0;
+  }
+
+  private static LongSet listMemberIds(View view) {
+    return LongOpenHashSet.toSet(
+        view.listSlots(slot -> true).intStream().mapToLong(view::getMemberId));
   }
 
   void handleState(ActorSystem system, ClusterState state) {
@@ -69,6 +100,7 @@ final class StoreInspector {
         || StoreIds.canReplace(view.getStoreId(), ownStoreId)
         || epoch.number() == 0
         || epoch.foundingId() != inspectedEpoch.foundingId()) {
+      pendingCount++;
       inspect(system, state, /* mayTakeOver= */ true);
     }
     if (view.getStoreId() == StoreIds.FLOOR_EXPECTED) {
@@ -81,12 +113,31 @@ final class StoreInspector {
     }
   }
 
+  /** Returns true if {@link #repeatInspection} must follow. */
+  boolean tryBeginRepeat(long nowNanos, @Nullable StoreEpochLink link) {
+    if (link == null
+        || !link.guard.isInspectionDue()
+        || pendingCount > 0
+        || nowNanos < nextRepeatNanos
+        || !cluster.isLeased()) {
+      return false;
+    }
+    pendingCount++;
+    nextRepeatNanos = nowNanos + RETRY_NANOS;
+    return true;
+  }
+
+  void repeatInspection(ActorSystem system) {
+    inspect(system, cluster.getState(), cluster.isLeased());
+  }
+
   private void inspect(ActorSystem system, ClusterState start, boolean mayTakeOver) {
     system.runEffect(
         ApplicationCatalog.INSPECT_STORE,
         mayTakeOver,
         outcome -> {
           if (outcome instanceof Outcome.Ok<StoreSummary> ok) {
+            pendingCount--;
             cluster.setLacksStore(false);
             ownStoreId = Math.max(StoreIds.UNIDENTIFIED, ok.value().storeId());
             inspectedEpoch = start.view().getStoreEpoch();
@@ -97,6 +148,8 @@ final class StoreInspector {
             cluster.setLacksStore(ownStoreId == 0);
             // Without a lease, a later recovery may have replaced this founding.
             system.schedule(RETRY_NANOS, () -> inspect(system, start, cluster.isLeased()));
+          } else {
+            pendingCount--;
           }
         });
   }

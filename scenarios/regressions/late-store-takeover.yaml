@@ -1,4 +1,4 @@
-# S10: the one-way message_id=0-3-211 to name=relay-10 was dropped by node=1 with reason=unavailable (the checkpoint store has an epoch that the cluster has not recorded yet), which no fault explains
+# The inspection of a crashed recovery reaches the store last, so its successor must take it over again.
 version: 1
 name: late-store-takeover
 seed: 40000001367
