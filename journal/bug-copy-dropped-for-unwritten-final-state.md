@@ -18,5 +18,4 @@ So during the recovery's fence, and while a final state awaited its write, only 
 **Wrong guess.** The search's seed has another cause than its shrunk schedule. Its store stalls from the stop until after the crash, so no holder queries the host.
 It fails on a build without [the proof that outlasts an eviction](bug-survivors-counted-as-failed.md), and passes on one with it, even without this fix.
 
-**Open.** A copy's proof ends with its process or generation. After a second stop in the same outage, only the host's own state is proven, so that host's crash before its write has the state reported as lost.
-To keep the proof needs the failures and the ack levels of both generations, which `models/survivors.pml` does not cover; a wrong proof would lose changes unannounced. `open-failures/crash-after-second-stop.yaml` fails in 8 of 8 seeds.
+**Later.** A copy's proof ended with its process or generation. Keeping it seemed to need the failures and the ack levels of both generations; [it now continues](bug-proof-ends-at-second-stop.md).

@@ -26,7 +26,7 @@ a node may exit before it installs that view, its `hint` is written in the backg
 
 **Wrong guess.** A sweep that began with `runUntil` passed almost everywhere without the fix, because one of its steps skips most of the window.
 
-**Open.** Nodes still disagree if the missed view adds or removes a member. [Five further schedules](bug-survivors-counted-as-failed.md) were fixed later.
+[A missed view that adds or removes a member](bug-k08-missed-change-of-members.md), and [five further schedules](bug-survivors-counted-as-failed.md), were fixed later.
 
 ## Both fixes
 

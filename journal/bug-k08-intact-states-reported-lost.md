@@ -12,6 +12,6 @@
 The view counts only with all of its states, at the same address, and if it is the one in `hint`. It is deleted before the process joins, because that process may then hold newer copies and crash
 (the mutant `KEEP_FINAL_VIEW` of `models/survivors.pml`).
 
-**Open.** The proof still errs towards a loss if a survivor has missed a change of members, or if the failure coincides with the admission of a host. [A later fix](bug-survivors-counted-as-failed.md) covers late survivors and copies that say *discard*.
+**Later fixes** cover [late survivors and copies that say *discard*](bug-survivors-counted-as-failed.md), and [a missed change of members](bug-k08-missed-change-of-members.md).
 
 **Cost.** A stopping host that a recovery seals exits later, at the latest at `node.drain_timeout`.

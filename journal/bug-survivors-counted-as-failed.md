@@ -29,5 +29,4 @@ That was found by reading, and not reproduced. All copies now compete by rank al
 
 **Cost.** The new rules need wire version 7. After a restart, a name with a *discard* record waits for up to 10 s, as it does after any recovery. Entries of `final_states` have one more byte, which 0.4.0 ignores.
 
-**Open.** A host that has missed a change of members counts as failed, so two of them end the proof. That takes an exit within milliseconds of the change, or a paused or delayed node: 1 of 151 seeds of `stops-with-full-holders`.
-Such a host could offer its copies without judging them, but the seal would need a second list. `SurvivorProofTest.continuesIfTwoHostsHaveMissedAnAdmission` is the expected failure.
+**Later.** [A host that has missed a change of members](bug-k08-missed-change-of-members.md) no longer counts as failed, and the model has the steps after the recovery.

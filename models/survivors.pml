@@ -6,9 +6,11 @@
  * over and confirmed changes in views that no survivor knows. It assumes what replication.pml proves
  * of a pair change, and what recovery.pml proves: a recovery learns what a quorum has synced.
  *
- * With STOP, one process may stop, and its files then stand in for its memory.
+ * With STOP, one process may stop, and its files then stand in for its memory. With RESTART, a process
+ * replaces another on its machine without a sync. With MOVE, the actor first moves, which leaves discard
+ * records. With FENCE, survivors fail before any row is written, also between two recoveries.
  *
- * Checked: the newest copy has the last confirmed version, unless it or the proof is in doubt.
+ * Checked: the newest copy has the last confirmed version, unless it or its holder's proof is in doubt.
  */
 #ifndef VIEW_COUNT
 #define VIEW_COUNT 4
@@ -34,8 +36,13 @@ byte last, members[VIEW_COUNT], pairs[VIEW_COUNT * NODE_COUNT], syncedView;
 
 /* A node has one copy or state, which the host in source has written. */
 byte known[NODE_COUNT], version[NODE_COUNT], source[NODE_COUNT], doubtful, everAdmitted = FIRST_MEMBERS;
-byte owner, confirmed = 1, i, selected, newest, lastKnown, survivors, lost;
-bool isTrusted;
+byte owner, confirmed = 1, i, selected, newest, lastKnown, survivors, lost, replaced;
+
+/* A discard record ranks like the successor's first one, and never starts the actor. */
+byte discards, mover, moveVersion, seenRemoval;
+
+/* The hosts that the proof counts as surviving, those whose proof holds, and the view of one proof. */
+byte counted, trusted, judged;
 
 /* The files of the stopped process. Its next process deletes the view, and then acts as a member. */
 byte stopped, fileNode, fileKnown, fileVersion, fileSource, fileDoubtful;
@@ -64,6 +71,17 @@ inline findNewest(set) {
 #define IS_HOLDER(n) HAS(PAIR(known[owner], owner), n)
 #endif
 
+inline setCopy(holder, host) {
+  version[holder] = version[host]; source[holder] = host;
+  doubtful = doubtful & ~BIT(holder); discards = discards & ~BIT(holder); seenRemoval = seenRemoval & ~BIT(holder)
+}
+
+inline setDiscard(holder) {
+  version[holder] = moveVersion; source[holder] = mover; discards = discards | BIT(holder)
+}
+
+#define LAGS_BEHIND_MOVE(n) (HAS(PAIR(known[mover], mover) & members[known[mover]], n) && version[n] < moveVersion)
+
 /* A holder opens a stream only in its host's view, and then catches up, unless the pair names a removed one. */
 inline changePair(h, next) {
   beginView(); PAIR(last, h) = next; known[h] = last;
@@ -72,7 +90,8 @@ inline changePair(h, next) {
 #endif
   for (i : 0 .. NODE_COUNT - 1) {
     if
-    :: h == owner && HAS(next, i) && (next & ~members[last]) == 0 -> version[i] = version[h]; source[i] = h; doubtful = doubtful & ~BIT(i)
+    :: h == owner && HAS(next, i) && (next & ~members[last]) == 0 -> setCopy(i, h)
+    :: h != owner && h == mover && HAS(next, i) && (next & ~members[last]) == 0 && version[i] < moveVersion -> setDiscard(i)
     :: else
     fi
   }
@@ -82,6 +101,9 @@ inline changePair(h, next) {
 /* A copy that no whole pair names is doubtful after any removal. */
 inline installView(n) {
   known[n]++;
+#if defined(MOVE) && !defined(MUTATE_IGNORE_MISSED_PAIR_CHANGE)
+  seenRemoval = seenRemoval | (n != source[n] && (members[known[n] - 1] & ~members[known[n]]) != 0 -> BIT(n) : 0);
+#endif
   if
   :: (members[known[n] - 1] & ~members[known[n]]) != 0 && n != source[n] &&
      (!HAS(PAIR(known[n], source[n]), n) ||
@@ -95,9 +117,75 @@ inline installView(n) {
   fi
 }
 
-#define IS_BROKEN(h) (HAS(lost, h) && (PAIR(known[i], h) & ~members[known[i]]) != 0)
+#define IS_BROKEN(h) (HAS(lost, h) && (PAIR(judged, h) & ~members[judged]) != 0)
 #define IS_ONE_PROCESS ((lost & (lost - 1)) == 0)
 #define IS_ONE_MACHINE ((lost & ~MACHINE(0)) == 0 || (lost & ~MACHINE(2)) == 0 || (lost & ~MACHINE(3)) == 0)
+#define HAS_REMOVAL(v) ((members[(v) - 1] & ~members[v]) != 0)
+
+/* Each survivor follows the seal's steps up to a removal, and judges by that view. */
+inline judgeSurvivors() {
+  trusted = 0;
+  for (i : 0 .. NODE_COUNT - 1) {
+    judged = known[i];
+    do
+#ifdef MUTATE_IGNORE_MISSED_REMOVAL
+    :: judged < lastKnown -> judged++
+#else
+    :: judged < lastKnown && !HAS_REMOVAL(judged + 1) -> judged++
+#endif
+    :: else -> break
+    od;
+    lost = members[judged] & ~counted;
+#ifdef MUTATE_IGNORE_GENERATION
+    lost = lost & ~(replaced & (((counted & 5) << 1) | ((counted & 10) >> 1)));
+#endif
+#ifdef MUTATE_IGNORE_MISSED_ADMISSION
+    lost = lost & members[known[i]];
+#endif
+    trusted = trusted | (HAS(survivors & members[judged], i) && syncedView <= judged
+#ifndef MUTATE_IGNORE_SPREAD
+      && (IS_ONE_PROCESS || (IS_ONE_MACHINE && !HAS_LOCAL_PAIR(judged)))
+#endif
+#ifndef MUTATE_IGNORE_BROKEN_PAIR
+      && !(IS_BROKEN(0) || IS_BROKEN(1) || IS_BROKEN(2) || IS_BROKEN(3))
+#endif
+      /* A former holder may have missed a discard record, and the successor's copies may be lost. */
+      && !(HAS(seenRemoval, i) && i != source[i] && !HAS(PAIR(judged, source[i]), i))
+      /* An heir of a removed host needs the other heir too. */
+      && (HAS(members[known[i]], source[i]) || (PAIR(judged, source[i]) & lost) == 0) -> BIT(i) : 0)
+  }
+  i = 0; judged = 0; lost = 0
+}
+
+/* The highest reservation starts, and a proven one precedes an equal one without a proof. */
+inline checkStart() {
+  judgeSurvivors();
+  findNewest(trusted & ~doubtful & ~discards); selected = newest;
+#if defined(MUTATE_IGNORE_DISCARD)
+  findNewest(survivors & ~discards);
+#elif defined(MUTATE_DISCARD_NEEDS_PROOF)
+  findNewest(survivors & (~discards | trusted));
+#else
+  findNewest(survivors);
+#endif
+  assert(selected == 0 || selected < newest || selected >= confirmed)
+}
+
+/* One survivor fails before the first start. The others' files keep their proofs through a stop. */
+inline failSurvivor(n) {
+#ifdef MUTATE_DROP_UNPROVEN_COPY
+  /* A holder without a proof has dropped its copy, since the host's state was proven. */
+  for (i : 0 .. NODE_COUNT - 1) { version[i] = (HAS(survivors, owner) && i != owner && !HAS(trusted, i) -> 0 : version[i]) }
+#endif
+#ifdef MUTATE_FORGET_EARLIER_FAILURES
+  counted = ALL_NODES;
+#endif
+  survivors = survivors & ~BIT(n);
+#ifndef MUTATE_IGNORE_FENCE_CRASH
+  counted = counted & ~BIT(n);
+#endif
+  checkStart()
+}
 
 inline recover() {
   select (survivors : 1 .. ALL_NODES); skip;
@@ -108,36 +196,19 @@ inline recover() {
       doubtful = (doubtful & ~BIT(fileNode)) | fileDoubtful
     :: else
     fi;
+    survivors = survivors & everAdmitted & ~replaced; counted = survivors;
     for (i : 0 .. NODE_COUNT - 1) {
-      lastKnown = (HAS(survivors & everAdmitted, i) && known[i] > lastKnown -> known[i] : lastKnown)
+      lastKnown = (HAS(survivors, i) && known[i] > lastKnown -> known[i] : lastKnown)
     }
-    for (i : 0 .. NODE_COUNT - 1) {
-#ifndef MUTATE_IGNORE_MISSED_REMOVAL
-      survivors = (members[known[i]] == members[lastKnown] -> survivors : survivors & ~BIT(i));
-#endif
-      survivors = (syncedView <= known[i] && HAS(members[lastKnown], i) -> survivors : survivors & ~BIT(i))
-    }
-    lost = members[lastKnown] & ~survivors;
-    /* Each survivor judges by its own view. */
-    for (i : 0 .. NODE_COUNT - 1) {
-      isTrusted = isTrusted || (HAS(survivors, i)
-#ifndef MUTATE_IGNORE_SPREAD
-        && (IS_ONE_PROCESS || (IS_ONE_MACHINE && !HAS_LOCAL_PAIR(known[i])))
-#endif
-#ifndef MUTATE_IGNORE_BROKEN_PAIR
-        && !(IS_BROKEN(0) || IS_BROKEN(1) || IS_BROKEN(2) || IS_BROKEN(3))
-#endif
-        )
-    }
-    /* An heir of a removed host needs the other heir too. */
-    for (i : 0 .. NODE_COUNT - 1) {
-      doubtful = doubtful | (!HAS(members[lastKnown], source[i]) && (PAIR(lastKnown, source[i]) & lost) != 0 -> BIT(i) : 0)
-    }
-    findNewest(survivors & ~doubtful); selected = newest; findNewest(survivors);
-    assert(!isTrusted || selected == 0 || selected < newest || selected >= confirmed);
-    /* The loss of one machine leaves no doubt. */
-    assert(last > 0 || survivors != (FIRST_MEMBERS & ~3) || isTrusted)
+    checkStart();
+    /* The loss of one machine leaves no doubt, and neither does a missed admission. */
+    assert(last > 0 || survivors != (FIRST_MEMBERS & ~3) || trusted != 0);
+    assert(survivors != everAdmitted || members[last] != everAdmitted || lastKnown < last || trusted == survivors)
   }
+#ifdef FENCE
+  select (n : 0 .. NODE_COUNT - 1); skip;
+  d_step { failSurvivor(n) }
+#endif
 }
 
 active proctype cluster() {
@@ -152,7 +223,20 @@ active proctype cluster() {
   atomic {
     select (owner : 0 .. 2);
     for (i : 0 .. NODE_COUNT - 1) { version[i] = (i == owner || HAS(PAIR(0, owner), i) -> 1 : 0); source[i] = owner }
-    i = 0
+    i = 0;
+#ifdef MOVE
+    /* The successor confirms a change once it has a copy, and a holder of the source has the discard. */
+    select (n : 0 .. NODE_COUNT - 1); select (selected : 0 .. NODE_COUNT - 1); select (newest : 0 .. NODE_COUNT - 1);
+    owner == 0 && n != owner && HAS(PAIR(0, n), selected) && HAS(PAIR(0, owner), newest);
+    mover = owner; moveVersion = 2; confirmed = 2; setDiscard(newest);
+#ifdef MUTATE_SOURCE_DROPS_DISCARD
+    version[mover] = 0;
+#else
+    setDiscard(mover);
+#endif
+    owner = n; version[n] = moveVersion; setCopy(n, n); setCopy(selected, n);
+    n = 0; selected = 0; newest = 0
+#endif
   }
   do
   :: atomic {
@@ -166,6 +250,11 @@ active proctype cluster() {
         syncedView = last;
 #endif
         known[n] = last
+#ifdef RESTART
+      :: last < VIEW_COUNT - 1 && !HAS(everAdmitted, n) && (members[last] & MACHINE(n)) != 0 ->
+        beginView(); replaced = replaced | (MACHINE(n) & ~BIT(n)); everAdmitted = everAdmitted | BIT(n);
+        members[last] = (members[last] & ~MACHINE(n)) | BIT(n); known[n] = last
+#endif
       :: last < VIEW_COUNT - 1 && IS_CURRENT(n) ->
         select (selected : 1 .. ALL_NODES);
         if
@@ -179,13 +268,21 @@ active proctype cluster() {
       :: known[n] < last && HAS(everAdmitted & ~stopped, n) && HAS(members[known[n] + 1], n) -> installView(n)
       :: /* One holder confirms a write, unless it has frozen the host's copies. */
         confirmed < 3 && IS_HOLDER(n) && !HAS(stopped, n) && HAS(members[known[n]] & ~stopped, owner) ->
-        version[owner]++; version[n] = version[owner]; confirmed = version[n];
-        source[n] = owner; doubtful = doubtful & ~BIT(n)
+        version[owner]++; setCopy(n, owner); confirmed = version[n]
+#ifdef MOVE
+      :: LAGS_BEHIND_MOVE(n) -> setDiscard(n)
+      :: /* The source and its holders drop the name once all of them have the discard. */
+        HAS(discards, n) && !(LAGS_BEHIND_MOVE(0) || LAGS_BEHIND_MOVE(1) || LAGS_BEHIND_MOVE(2) || LAGS_BEHIND_MOVE(3)) ->
+        version[n] = 0; discards = discards & ~BIT(n)
+#endif
       :: /* An heir takes over without the store. */
         !HAS(members[last], owner) && HAS(PAIR(last, owner), n) && ARE_CURRENT(PAIR(last, owner)) ->
         findNewest(PAIR(last, owner));
-        for (i : 0 .. NODE_COUNT - 1) { version[i] = (HAS(PAIR(last, owner), i) -> newest : version[i]) }
-        owner = n; source[n] = n; newest = 0; i = 0
+        for (i : 0 .. NODE_COUNT - 1) {
+          version[i] = (HAS(PAIR(last, owner), i) -> newest : version[i]);
+          source[i] = (HAS(PAIR(last, owner), i) -> owner : source[i])
+        }
+        discards = discards & ~PAIR(last, owner); owner = n; source[n] = n; newest = 0; i = 0
 #ifdef STOP
       :: !hasStopped && HAS(members[known[n]] & everAdmitted, n) ->
         hasStopped = true; hasFileView = true; stopped = BIT(n); fileNode = n; fileKnown = known[n];

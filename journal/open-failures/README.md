@@ -30,7 +30,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `drain-of-separated-cores`, `drain-of-cores-after-stall` | S6 | A commanded drain fails with "another core cannot drain": in the first, one core is cut off from its process; in the second, the store has just stalled. Shrunk, not traced |
 | `stopped-cores-stay-live` | P5 | Under `available`, a process stops behind 3 s of delay, and another still lists one of its cores as live 30 s later. Shrunk, not traced |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
-| `crash-after-second-stop` | S11 | A copy's proof [ends with its process](../bug-copy-dropped-for-unwritten-final-state.md). After two stops in one store outage, only the host can prove the state, and it crashes before its write. 8 of 8 seeds fail |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as
 `unavailable` or have not ended when the run does (S10). [Held messages](../held-messages.md#the-saturated-machine) has the command and the figures.

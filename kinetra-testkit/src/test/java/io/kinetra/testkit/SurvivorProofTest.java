@@ -10,23 +10,27 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.core.data.ledger.FinalView;
+import io.kinetra.core.data.ledger.PendingProof;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.scenario.DiskState;
 import io.kinetra.sim.ClusterBuilder;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.DurableKind;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes exit before any holder is demoted, so only their files together prove the states. */
 class SurvivorProofTest {
@@ -146,10 +150,26 @@ class SurvivorProofTest {
   /** The host has demoted its holders. It and the lagging holder have many other rows to write. */
   @Test
   void keepsTheNewerCopyWhileTheHostsProvenStateAwaitsTheStore() {
+    crashHostWithProvenStates(UnaryOperator.identity());
+  }
+
+  /** The lagging holder's proof counts the other holder as a survivor. */
+  @Test
+  void keepsANewerCopyWithoutAProofWhileTheHostsProvenStateAwaitsTheStore() {
+    crashHostWithProvenStates(
+        state -> replaceRemnant(state, state.remnant().withoutConditionalProof()));
+  }
+
+  private static FinalState replaceRemnant(FinalState state, Remnant remnant) {
+    return new FinalState(state.clusterId(), state.store(), state.view(), remnant);
+  }
+
+  private void crashHostWithProvenStates(UnaryOperator<FinalState> currentCopyMapper) {
     startCounters();
     int laggingHolder = listHolders(4)[1];
-    replicateToOneHolder(4);
+    int holder = replicateToOneHolder(4);
     exitNodes(listRunningNodes());
+    statesByNode.put(holder, statesByNode.get(holder).stream().map(currentCopyMapper).toList());
     statesByNode.put(4, statesByNode.get(4).stream().map(this::toProven).toList());
     prependStates(4, Remnant.Source.PROVEN);
     prependStates(laggingHolder, Remnant.Source.DOUBTFUL);
@@ -227,6 +247,79 @@ class SurvivorProofTest {
     assertLosses();
   }
 
+  @Test
+  void reportsALossIfTheHolderOfADiscardRecordHasNoProof() {
+    startCounters();
+    int holder = listHolders(4)[0];
+    names = counters.listHostedNames(4);
+    exitNodes(listRunningNodes());
+    FinalView last = statesByNode.get(holder).get(0).view();
+    PendingProof failed = new PendingProof(last.view(), IntList.of(), IntList.of());
+    FinalView view = new FinalView(last.view(), last.address(), List.of(failed));
+    statesByNode.put(
+        holder,
+        statesByNode.get(holder).stream()
+            .map(this::toDiscarded)
+            .map(
+                state ->
+                    new FinalState(
+                        state.clusterId(), state.store(), view, state.remnant(), false, 1))
+            .toList());
+
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(30);
+
+    assertLosses();
+  }
+
+  @Test
+  void keepsTheDiscardRecordsOfASourceWhileAHolderLacksThem() {
+    startCounters();
+    cluster.leave(4);
+    for (int step = 0; step < 100_000 && !hasHostsDiscard(4); step++) {
+      cluster.runFor(Duration.ofNanos(10_000));
+    }
+
+    assertThat(hasHostsDiscard(4)).isTrue();
+  }
+
+  private boolean hasHostsDiscard(int node) {
+    return cluster.isRunning(node)
+        && listFinalStates(node).stream()
+            .map(FinalState::remnant)
+            .anyMatch(
+                remnant ->
+                    remnant.source() == Remnant.Source.HOST
+                        && remnant.getUse() == CopyHeader.Use.DISCARD);
+  }
+
+  /** The files stand for a holder that has seen a removal, and missed its own from a pair. */
+  @Test
+  void reportsALossIfOnlyAFormerHolderHasACopy() {
+    startCounters();
+    int holder = listHolders(4)[0];
+    int holderSlot = cluster.getProcess(holder).getClusterState().selfSlot();
+    names = counters.listHostedNames(4);
+    exitNodes(listRunningNodes());
+    statesByNode.replaceAll(
+        (node, states) ->
+            states.stream()
+                .filter(state -> node == holder || !names.contains(state.remnant().key().getName()))
+                .map(state -> node == holder ? withHostSlot(state, holderSlot) : state)
+                .toList());
+
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(30);
+
+    assertLosses();
+  }
+
+  private static FinalState withHostSlot(FinalState state, int hostSlot) {
+    Remnant copy = state.remnant();
+    return replaceRemnant(
+        state, Remnant.ofHolder(copy.key(), copy.record(), true, Remnant.NO_SLOT, hostSlot));
+  }
+
   private FinalState toDiscarded(FinalState state) {
     ReplicaRecord copy = state.remnant().record();
     byte[] metadata = new CopyHeader(CopyHeader.Use.DISCARD, 0).encode();
@@ -275,9 +368,6 @@ class SurvivorProofTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K8: a host that has missed a change of members counts as failed",
-      withExceptions = AssertionError.class)
   void continuesIfTwoHostsHaveMissedAnAdmission() {
     startCounters();
     cluster.leave(4).runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(4));
@@ -290,6 +380,134 @@ class SurvivorProofTest {
 
     restartCluster();
     counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  private void drainLastNode() {
+    cluster.leave(4).runUntil("the drain", Duration.ofSeconds(15), () -> !cluster.isRunning(4));
+    counters.runSeconds(15);
+  }
+
+  @Test
+  void continuesIfAHostCrashesAndItsHolderHasMissedAnAdmission() {
+    startCounters();
+    drainLastNode();
+    int laggingHolder = listHolders(3)[1];
+    replicateToOneHolder(3);
+    admitWithout(4, DiskState.EMPTY, laggingHolder);
+    exitNodes(listRunningNodes());
+    statesByNode.put(3, List.of());
+
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(25);
+
+    assertStates(3);
+  }
+
+  @Test
+  void continuesIfBothHeirsHaveMissedTheRemovalOfTheirHost() {
+    startCounters(SimulatedCluster.builder(1, 7));
+    int[] heirs = listHolders(4);
+    names = counters.listHostedNames(4);
+    cluster.crash(4);
+    admitWithout(4, DiskState.INTACT, heirs);
+    int[] nodes = IntStream.range(0, 7).filter(cluster::isRunning).toArray();
+
+    exitNodes(nodes);
+    restartNodes(nodes);
+    counters.runSeconds(25);
+
+    assertStates(2);
+  }
+
+  /** Starts {@code node}, and admits it in a view that {@code pausedNodes} miss. */
+  private void admitWithout(int node, DiskState disk, int... pausedNodes) {
+    cluster.pause(pausedNodes).restart(disk, node);
+    cluster.runUntil(
+        "the admission",
+        Duration.ofSeconds(5),
+        () -> cluster.getProcess(node).getClusterState().isMember());
+    cluster.runFor(Duration.ofMillis(20));
+  }
+
+  /** The new process at the host's address has survived, but lacks the host's memory. */
+  @Test
+  void reportsALossIfALaggingHolderHasMissedTheRestartOfItsHost() {
+    startCounters();
+    int laggingHolder = listHolders(4)[1];
+    int holder = replicateToOneHolder(4);
+    cluster.crash(4);
+    admitWithout(4, DiskState.INTACT, laggingHolder);
+    exitNodes(listRunningNodes());
+    statesByNode.put(holder, List.of());
+
+    restartNodes(0, 1, 2, 3, 4);
+    counters.runSeconds(30);
+
+    assertLosses();
+  }
+
+  /** Returns the holder with the newest copies of node 4, after stops in one outage. */
+  private int restartClusterRepeatedly(int restartCount) {
+    startCounters();
+    int holder = replicateToOneHolder(4);
+    counters.store.isDown = true;
+    for (int index = 0; index < restartCount; index++) {
+      restartCluster();
+      counters.runSeconds(6);
+    }
+    return holder;
+  }
+
+  @ParameterizedTest(name = "restartCount={0}")
+  @ValueSource(ints = {2, 3})
+  void continuesIfAHostCrashesAfterSeveralStopsInOneOutage(int restartCount) {
+    restartClusterRepeatedly(restartCount);
+
+    cluster.crash(4);
+    counters.runSeconds(10);
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertStates(3);
+  }
+
+  /** Each recovery alone has a single failure. */
+  @Test
+  void reportsALossIfAHostAndItsCurrentHolderFailInSuccessiveStops() {
+    int holder = restartClusterRepeatedly(1);
+    for (int failedNode : new int[] {4, holder}) {
+      exitNodes(listRunningNodes());
+      statesByNode.put(failedNode, List.of());
+      restartNodes(0, 1, 2, 3, 4);
+      counters.runSeconds(15);
+    }
+
+    counters.store.isDown = false;
+    counters.runSeconds(15);
+
+    assertLosses();
+  }
+
+  /** The processes that survive both recoveries keep the first one's proof in memory. */
+  @Test
+  void continuesAfterASecondRecoveryInOneOutage() {
+    cluster = counters.start(SimulatedCluster.builder(1, 2));
+    names = counters.startCounters(20);
+    counters.runSeconds(1);
+    counters.store.isDown = true;
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    exitNodes(0, 1);
+    restartNodes(0, 1);
+    counters.runSeconds(15);
+
+    int oldestSlot = cluster.getProcess(0).getClusterState().view().getOldestSlot();
+    int oldest = cluster.getProcess(0).getClusterState().selfSlot() == oldestSlot ? 0 : 1;
+    cluster.crash(oldest).restart(oldest);
+    counters.runSeconds(15);
+    counters.store.isDown = false;
+    counters.runSeconds(15);
 
     assertStates(2);
   }

@@ -13,6 +13,7 @@ import io.kinetra.core.model.Member;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.transport.Channel;
 import io.kinetra.node.NodeConfig;
@@ -112,7 +113,7 @@ final class FleetMemberBackend extends LoopBackend implements DataDriver.Owner {
         none.deadRefutations(),
         none.deadSlots(),
         none.fullSlots(),
-        List.of(),
+        SurvivorList.EMPTY,
         none.canFork());
   }
 

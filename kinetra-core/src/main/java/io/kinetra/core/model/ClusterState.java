@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.ints.IntSets;
-import java.util.List;
 
 /**
  * The immutable snapshot that the control loop publishes to the data loop on every change.
@@ -25,8 +24,7 @@ import java.util.List;
  * @param deadRefutations for each slot that has been marked dead, the highest dead refutation
  * @param deadSlots the slots whose latest incarnation is marked dead
  * @param fullSlots the members that, as far as the leader knows, can start no actor
- * @param survivors what the seal of the recovery that founded {@code view} has told this process,
- *     or an empty list
+ * @param survivors what the seal of the recovery that founded {@code view} has told this process
  * @param canFork whether the policy is {@code available}, so that an evicted member may continue on
  *     another side
  */
@@ -43,7 +41,7 @@ public record ClusterState(
     Int2IntMap deadRefutations,
     IntSet deadSlots,
     IntSet fullSlots,
-    List<Survivor> survivors,
+    SurvivorList survivors,
     boolean canFork) {
   /** A fence so far in the past that adding any configured duration leaves it negative. */
   public static final long NO_FENCE = Long.MIN_VALUE / 2;
@@ -63,7 +61,7 @@ public record ClusterState(
           Int2IntMaps.EMPTY_MAP,
           IntSets.EMPTY_SET,
           IntSets.EMPTY_SET,
-          List.of(),
+          SurvivorList.EMPTY,
           /* canFork= */ false);
 
   public boolean isMember() {

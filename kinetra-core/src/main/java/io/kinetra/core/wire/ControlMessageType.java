@@ -53,7 +53,8 @@ public enum ControlMessageType {
   CONTRACT_REQUEST(100, ContractMessages.ContractRequest.class),
   CONTRACT_PAGE(101, ContractMessages.ContractPage.class),
   IN_EPOCH(108, RecoveryMessages.InEpoch.class),
-  RECOVERY_REQUEST(109, RecoveryMessages.RecoveryRequest.class);
+  RECOVERY_REQUEST(109, RecoveryMessages.RecoveryRequest.class),
+  SURVIVOR_SEAL(118, RecoveryMessages.SurvivorSeal.class);
 
   /** Lower codes belong to the failure detector. */
   private static final int FIRST_VIEW_CODE = 64;

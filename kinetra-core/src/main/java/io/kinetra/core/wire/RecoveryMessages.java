@@ -13,6 +13,7 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import java.util.List;
 
 /** The messages that select, found and recover a cluster. They are valid between any processes. */
@@ -75,7 +76,7 @@ public final class RecoveryMessages {
    * @param wireVersion the active version of the view that the sender will found
    * @param sealNumber for a seal, the highest number of the views that the receiver must not join
    * @param founders for a seal, the members of the view {@code sealNumber} + 1
-   * @param survivors for a seal's later rounds, those whose copies count, or an empty list
+   * @param survivors for a seal's later rounds, those whose copies count under wire version 6
    * @param skipsSync for a seal, whether the receiver answers before its disk has the founders
    */
   public record StateRequest(
@@ -89,6 +90,11 @@ public final class RecoveryMessages {
       List<MemberRecord> founders,
       @Since(V6) List<Survivor> survivors,
       @Encoded(TRAILING) boolean skipsSync)
+      implements ControlMessage {}
+
+  /** A later round of a seal for one of {@code survivors}, which replace the request's own. */
+  @Since(WireVersions.V7)
+  public record SurvivorSeal(SurvivorList survivors, StateRequest request)
       implements ControlMessage {}
 
   /**

@@ -11,6 +11,7 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
@@ -133,7 +134,7 @@ public final class LoopFixture {
               Int2IntMaps.EMPTY_MAP,
               IntSets.EMPTY_SET,
               IntSets.EMPTY_SET,
-              List.of(),
+              SurvivorList.EMPTY,
               /* canFork= */ false);
       if (member.slot() == 0) {
         cluster.installState(state);

@@ -15,6 +15,8 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
+import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.ViewCompletion;
 import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.model.ViewRef;
@@ -59,7 +61,11 @@ class ControlMessageTest {
   }
 
   static List<Golden> listGoldenMessages() {
-    return Stream.of(listDetectorMessages(), listLeaseAndConsensusMessages(), listJoinMessages())
+    return Stream.of(
+            listDetectorMessages(),
+            listLeaseAndConsensusMessages(),
+            listJoinMessages(),
+            List.of(createSurvivorSeal()))
         .flatMap(List::stream)
         .toList();
   }
@@ -192,6 +198,20 @@ class ControlMessageTest {
                 1, 3, 2, List.of(new Contract("c", true, new byte[] {0x55}))),
             "65 0100000000000000 030201 0163 01 0155"),
         new Golden(new ViewRequest(9, 2, 3, 0, null, NONE, null, 0), "56 090203"));
+  }
+
+  private static Golden createSurvivorSeal() {
+    return new Golden(
+        new RecoveryMessages.SurvivorSeal(
+            new SurvivorList(
+                List.of(new SurvivorList.Entry(new Survivor(ADDRESS, 6), 7)),
+                8,
+                9,
+                new byte[] {0x55}),
+            new RecoveryMessages.StateRequest(
+                1, RecoveryMessages.Purpose.SEAL, "c", 3, 4, 7, 5, List.of(), List.of(), false)),
+        "f6 01 e8b9848080c002 06000000 07 08 09 0155"
+            + "0100000000000000 02 0163 0300000000000000 04000000 07 05 00 00");
   }
 
   private static byte[] encode(ControlMessage message) {

@@ -266,7 +266,8 @@ final class FinalStateFile {
     if (last != null) {
       entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
     }
-    entry.writeSignedVarLong(remnant.otherHeirSlot());
+    entry.writeSignedVarLong(remnant.otherHeirSlot()).writeSignedVarLong(remnant.hostSlot());
+    entry.writeVarLong(state.proofIndex());
   }
 
   private static <T> Optional<T> tryDecode(
@@ -307,13 +308,16 @@ final class FinalStateFile {
             ? new LastWrite(entry.readInt(), entry.readVarLong(), entry.readBytes())
             : null;
     int otherHeirSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
+    int hostSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
+    int proofIndex = hasMore ? entry.readVarInt() : 0;
     ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
     return new FinalState(
         clusterId,
         store,
         null,
-        new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot),
-        isSupplementary);
+        new Remnant(key, record, source, /* isResumable= */ false, last, otherHeirSlot, hostSlot),
+        isSupplementary,
+        proofIndex);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

@@ -9,6 +9,7 @@ import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.LastStore;
+import io.kinetra.core.data.ledger.PendingProof;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import io.kinetra.core.model.NodeAddress;
@@ -17,6 +18,7 @@ import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.process.JvmLauncher;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -66,7 +68,8 @@ class DataDirectoryTest {
             source,
             /* isResumable= */ false,
             source == Remnant.Source.PROVEN ? new Remnant.LastWrite(5, 6, new byte[2]) : null,
-            /* otherHeirSlot= */ 8));
+            /* otherHeirSlot= */ 8,
+            /* hostSlot= */ 9));
   }
 
   @Test
@@ -180,6 +183,24 @@ class DataDirectoryTest {
     }
   }
 
+  @Test
+  void keepsTheProofOfAnEarlierRecoveryWithTheView() throws IOException {
+    PendingProof proof = new PendingProof(View.EMPTY, IntList.of(1, 4), IntList.of(2));
+    FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"), List.of(proof));
+    Remnant copy = createFinalState("c0", Remnant.Source.KEEPER).remnant();
+    try (DataDirectory directory = new DataDirectory(path)) {
+      directory.writeFinalStates(List.of(new FinalState(1, LastStore.NONE, view, copy, false, 1)));
+
+      FinalState state = directory.readFinalStates(List.of()).get(0);
+
+      assertThat(state.proofIndex()).isEqualTo(1);
+      assertThat(state.remnant().hostSlot()).isEqualTo(9);
+      assertThat(state.view().pendingProofs())
+          .map(read -> read.survivingSlots() + " " + read.leftSlots())
+          .containsExactly("[1, 4] [2]");
+    }
+  }
+
   private List<Integer> listEntryFormats() throws IOException {
     ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(path.resolve("final_states")));
     List<Integer> formats = new ArrayList<>();
@@ -195,7 +216,7 @@ class DataDirectoryTest {
     FinalState proven = createFinalState("c0", Remnant.Source.PROVEN);
     FinalState hosted = createFinalState("c1", Remnant.Source.HOST);
     Remnant copy = createFinalState("c2", Remnant.Source.KEEPER).remnant();
-    FinalState held = new FinalState(1, LastStore.NONE, null, copy, /* isSupplementary= */ true);
+    FinalState held = new FinalState(1, LastStore.NONE, null, copy, /* isSupplementary= */ true, 0);
     try (DataDirectory directory = new DataDirectory(path)) {
       // The first write creates the file, and the second one replaces it.
       for (int writeCount = 0; writeCount < 2; writeCount++) {

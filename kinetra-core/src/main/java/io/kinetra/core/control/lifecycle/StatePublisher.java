@@ -7,11 +7,11 @@ import io.kinetra.core.control.membership.Membership;
 import io.kinetra.core.control.recovery.ClusterMemory;
 import io.kinetra.core.event.ViewOrigin;
 import io.kinetra.core.model.ClusterState;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import it.unimi.dsi.fastutil.ints.IntSets;
-import java.util.List;
 
 /** Turns the control loop's state into snapshots for the data loop. */
 final class StatePublisher {
@@ -94,7 +94,7 @@ final class StatePublisher {
             Int2IntMaps.EMPTY_MAP,
             IntSets.EMPTY_SET,
             IntSets.EMPTY_SET,
-            List.of(),
+            SurvivorList.EMPTY,
             canFork()));
   }
 

@@ -6,6 +6,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
@@ -14,6 +15,7 @@ import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.RecoveryRequest;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
+import io.kinetra.core.wire.RecoveryMessages.SurvivorSeal;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -139,10 +141,9 @@ public final class Bootstrap {
       if (request.purpose() == Purpose.INITIALIZE) {
         selector.addFounder(source);
       }
-      StateReport report = responder.answer(nowNanos, source, request);
-      if (report != null) {
-        context.send(source, report);
-      }
+      answerRequest(nowNanos, source, request, SurvivorList.ofCurrentHosts(request.survivors()));
+    } else if (message instanceof SurvivorSeal seal) {
+      answerRequest(nowNanos, source, seal.request(), seal.survivors());
     } else if (message instanceof StateReport report) {
       numbers.recordNumber(nowNanos, report.sender(), report.highestViewNumber());
       if (epochs.checkPeer(nowNanos, source, epoch, report.sender())) {
@@ -158,6 +159,14 @@ public final class Bootstrap {
       return false;
     }
     return true;
+  }
+
+  private void answerRequest(
+      long nowNanos, NodeAddress source, StateRequest request, SurvivorList survivors) {
+    StateReport report = responder.answer(nowNanos, source, request, survivors);
+    if (report != null) {
+      context.send(source, report);
+    }
   }
 
   private void handleDiscoveryRequest(long nowNanos, NodeAddress source, int epoch, PeerInfo peer) {

@@ -2,7 +2,7 @@ package io.kinetra.core.control.recovery;
 
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.model.NodeAddress;
-import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryReply;
 import io.kinetra.core.wire.RecoveryMessages.DiscoveryRequest;
@@ -25,7 +25,7 @@ public final class ClusterMemory {
   private int previousGeneration;
   private int evictionViewNumber;
   private int survivorSealNumber;
-  private List<Survivor> survivors = List.of();
+  private SurvivorList survivors = SurvivorList.EMPTY;
 
   /** Starts from {@code hint}, the last value passed to {@code writer} or an empty array. */
   public ClusterMemory(ControlContext context, byte[] hint, HintWriter writer) {
@@ -115,15 +115,15 @@ public final class ClusterMemory {
   }
 
   /** Returns the survivors of the recovery that has founded {@code view}, as far as known. */
-  public List<Survivor> listSurvivors(View view) {
+  public SurvivorList listSurvivors(View view) {
     return view.getStoreEpoch().getFoundingViewNumber() == survivorSealNumber + 1
         ? survivors
-        : List.of();
+        : SurvivorList.EMPTY;
   }
 
   /** The first round of a seal lists none, and its request may arrive late. */
-  void recordSurvivors(int sealNumber, List<Survivor> listed) {
-    if (!listed.isEmpty()) {
+  void recordSurvivors(int sealNumber, SurvivorList listed) {
+    if (!listed.entries().isEmpty()) {
       survivorSealNumber = sealNumber;
       survivors = listed;
     }

@@ -8,6 +8,7 @@ import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
 import io.kinetra.core.wire.RecoveryMessages.PeerInfo;
@@ -338,6 +339,10 @@ final class RecoveryCoordinator {
     StateRequest request = ended.getRequest();
     List<NodeAddress> addresses = new ArrayList<>(ended.getReports().keySet());
     addresses.addAll(unsyncedAddresses);
+    SurvivorList survivors =
+        ended.hasPurpose(Purpose.SEAL) && !isForced
+            ? listSurvivors(ended.getReports())
+            : SurvivorList.EMPTY;
     roundCount++;
     query =
         new StateQuery(
@@ -348,30 +353,42 @@ final class RecoveryCoordinator {
                 request.purpose(),
                 request.sealNumber(),
                 request.founders(),
-                ended.hasPurpose(Purpose.SEAL) && !isForced
-                    ? listSurvivors(ended.getReports())
+                memory.getStore().getWireVersion() < WireVersions.V7
+                    ? survivors.listHosts()
                     : List.of(),
                 !unsyncedAddresses.isEmpty()),
-            addresses);
+            addresses,
+            survivors);
   }
 
   /**
-   * Returns the hosts that remember a view with the members of the last one, and whose {@link
-   * CopySeparation} no later view may have weakened. It returns none if a disk is missing.
+   * Returns none if a disk is missing, since that may have synced a weaker {@link CopySeparation}.
    */
-  private List<Survivor> listSurvivors(Map<NodeAddress, StateReport> reports) {
+  private SurvivorList listSurvivors(Map<NodeAddress, StateReport> reports) {
     if (!hasNewestView(reports.values()) || !condition.hasEveryDisk(collectMemberIds(reports))) {
-      return List.of();
+      return SurvivorList.EMPTY;
     }
-    int oldestNumber =
-        reports.values().stream()
-            .mapToInt(report -> report.weakenedViewNumber() + 1)
-            .reduce(memory.getStore().findMembershipViewNumber(), Math::max);
-    return reports.entrySet().stream()
-        .filter(entry -> entry.getValue().mayHaveCopies())
-        .filter(entry -> entry.getValue().sender().viewNumber() >= oldestNumber)
-        .map(entry -> new Survivor(entry.getKey(), entry.getValue().joinId()))
-        .toList();
+    StateStore store = memory.getStore();
+    int weakenedNumber =
+        reports.values().stream().mapToInt(StateReport::weakenedViewNumber).max().orElse(0);
+    int membershipNumber = store.findMembershipViewNumber();
+    // Under wire version 6, a host cannot catch up with the views that it has missed.
+    boolean canCatchUp = store.getWireVersion() >= WireVersions.V7;
+    int oldestNumber = canCatchUp ? 1 : Math.max(membershipNumber, weakenedNumber + 1);
+    List<SurvivorList.Entry> entries = new ArrayList<>();
+    reports.forEach(
+        (address, report) -> {
+          PeerInfo peer = report.sender();
+          if (report.mayHaveCopies()
+              && peer.viewNumber() >= oldestNumber
+              && peer.maxWireVersion() >= store.getWireVersion()) {
+            entries.add(
+                new SurvivorList.Entry(new Survivor(address, report.joinId()), peer.viewNumber()));
+          }
+        });
+    SurvivorList list =
+        new SurvivorList(entries, membershipNumber, weakenedNumber, store.encodeLastSteps());
+    return canCatchUp ? list : SurvivorList.ofCurrentHosts(list.listHosts());
   }
 
   private void startSeal(long nowNanos, StateQuery inspection) {

@@ -5,9 +5,12 @@ import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
+import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
+import io.kinetra.core.wire.RecoveryMessages.SurvivorSeal;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
@@ -31,6 +34,8 @@ final class StateQuery {
   private final Object2ObjectLinkedOpenHashMap<NodeAddress, StateReport> reports =
       new Object2ObjectLinkedOpenHashMap<>();
   private final Broadcast broadcast;
+  private final Broadcast survivorBroadcast;
+  private final SurvivorList survivors;
   private final long deadlineNanos;
   private boolean isContended;
 
@@ -40,6 +45,18 @@ final class StateQuery {
       StateResponder responder,
       StateRequest request,
       Collection<NodeAddress> addresses) {
+    this(nowNanos, context, responder, request, addresses, SurvivorList.EMPTY);
+  }
+
+  /** Passes {@code survivors} to their hosts, unless {@code request} lists them. */
+  StateQuery(
+      long nowNanos,
+      ControlContext context,
+      StateResponder responder,
+      StateRequest request,
+      Collection<NodeAddress> addresses,
+      SurvivorList survivors) {
+    this.survivors = survivors;
     selfAddress = context.selfAddress();
     this.responder = responder;
     this.request = request;
@@ -47,6 +64,15 @@ final class StateQuery {
     pending.remove(selfAddress);
     broadcast = new Broadcast(context.messenger());
     broadcast.start(request, pending, Broadcast.UNLIMITED);
+    // Any other responder may run a release that cannot read this message.
+    List<NodeAddress> survivorAddresses =
+        survivors.listHosts().stream()
+            .map(Survivor::address)
+            .filter(address -> request.survivors().isEmpty() && broadcast.acknowledge(address))
+            .toList();
+    survivorBroadcast = new Broadcast(context.messenger());
+    survivorBroadcast.start(
+        new SurvivorSeal(survivors, request), survivorAddresses, Broadcast.UNLIMITED);
     pending.add(selfAddress);
     deadlineNanos = nowNanos + TIMEOUT_NANOS;
   }
@@ -134,6 +160,7 @@ final class StateQuery {
   void handleReport(NodeAddress source, StateReport report) {
     if (report.nonce() == request.nonce() && pending.remove(source)) {
       broadcast.acknowledge(source);
+      survivorBroadcast.acknowledge(source);
       reports.put(source, report);
       isContended |= report.isContending();
     }
@@ -142,7 +169,7 @@ final class StateQuery {
   /** Repeats the request, and returns whether the query has ended. */
   boolean poll(long nowNanos) {
     if (pending.contains(selfAddress)) {
-      StateReport report = responder.answer(nowNanos, selfAddress, request);
+      StateReport report = responder.answer(nowNanos, selfAddress, request, survivors);
       if (report != null) {
         handleReport(selfAddress, report);
         reports.putAndMoveToFirst(selfAddress, report);
@@ -151,11 +178,14 @@ final class StateQuery {
     boolean hasEnded = isComplete() || isContended || isExpired(nowNanos);
     if (!hasEnded) {
       broadcast.poll(nowNanos);
+      survivorBroadcast.poll(nowNanos);
     }
     return hasEnded;
   }
 
   long getNextDeadlineNanos() {
-    return Math.min(deadlineNanos, broadcast.getNextDeadlineNanos());
+    return Math.min(
+        deadlineNanos,
+        Math.min(broadcast.getNextDeadlineNanos(), survivorBroadcast.getNextDeadlineNanos()));
   }
 }

@@ -7,6 +7,7 @@ import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRecord;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Survivor;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.wire.RecoveryMessages.Purpose;
 import io.kinetra.core.wire.RecoveryMessages.StateReport;
 import io.kinetra.core.wire.RecoveryMessages.StateRequest;
@@ -84,7 +85,8 @@ final class StateResponder {
   }
 
   /** Returns null if the request is for another cluster, or must be repeated after a sync. */
-  @Nullable StateReport answer(long nowNanos, NodeAddress source, StateRequest request) {
+  @Nullable StateReport answer(
+      long nowNanos, NodeAddress source, StateRequest request, SurvivorList survivors) {
     StateStore store = memory.getStore();
     boolean hasOwnName = request.clusterName().equals(context.identity().clusterName());
     if (request.purpose() == Purpose.INITIALIZE) {
@@ -105,7 +107,7 @@ final class StateResponder {
     if (!trySeal(nowNanos, source, request)) {
       return createReport(nowNanos, request, /* isContending= */ true);
     }
-    memory.recordSurvivors(sealNumber, request.survivors());
+    memory.recordSurvivors(sealNumber, survivors);
     return store.trySync(request.clusterId(), sealNumber, request.founders()) || request.skipsSync()
         ? createReport(nowNanos, request, /* isContending= */ false)
         : null;

@@ -140,15 +140,27 @@ public final class StateStore implements ProposalLog {
    * the stored view may be the older one, since the data loop and the hint both lag.
    */
   public void recordFinalView(NodeAddress address, View finalView) {
+    int slot = address.equals(context.selfAddress()) ? finalView.findSlot(address) : -1;
+    hasInitialCopies =
+        slot >= 0
+            && (initial.wireVersion() >= WireVersions.V7
+                ? finalView.getJoinId(slot) == initial.joinId()
+                : hasStoredMembers(finalView));
+  }
+
+  /** Under wire version 6, a survivor must remember the members of the stored view. */
+  private boolean hasStoredMembers(View finalView) {
     CopySeparation separation = new CopySeparation(finalView);
     int storedNumber = initial.viewNumber();
     int oldestNumber =
         restoreHistory(initial.lastSteps())
             .findOldestWithSameMembers(storedNumber, delta -> !separation.isWeakenedBy(delta));
-    hasInitialCopies =
-        address.equals(context.selfAddress())
-            && finalView.getNumber() >= oldestNumber
-            && finalView.findMembershipViewNumber() <= storedNumber;
+    return finalView.getNumber() >= oldestNumber
+        && finalView.findMembershipViewNumber() <= storedNumber;
+  }
+
+  byte[] encodeLastSteps() {
+    return history.encodeStepsBefore(View.MAX_NUMBER);
   }
 
   /** Returns the number of the oldest view that is known to have the members of the last one. */
@@ -322,7 +334,7 @@ public final class StateStore implements ProposalLog {
 
   /** Stores the decision that removes this process, which may be the only one that knows it. */
   public void recordRemoval(ViewRef parent, ViewDelta delta) {
-    byte[] earlierSteps = history.encodeStepsBefore(View.MAX_NUMBER);
+    byte[] earlierSteps = encodeLastSteps();
     WireWriter steps = delta.write(parent.write(new WireWriter()));
     history =
         restoreHistory(steps.writeRawBytes(earlierSteps, 0, earlierSteps.length).toByteArray());
@@ -441,7 +453,7 @@ public final class StateStore implements ProposalLog {
                 getWireVersion(),
                 listMembers(),
                 listCandidates(),
-                history.encodeStepsBefore(View.MAX_NUMBER),
+                encodeLastSteps(),
                 listLostAddresses(),
                 recoveryEpoch,
                 getStoreEpoch(),

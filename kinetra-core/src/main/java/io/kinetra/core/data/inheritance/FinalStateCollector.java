@@ -6,10 +6,13 @@ import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.LastStore;
+import io.kinetra.core.data.ledger.PendingProof;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.model.View;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what a stopped member has into {@link FinalState}s. */
@@ -19,7 +22,8 @@ final class FinalStateCollector {
   private final int selfSlot;
   private final boolean isLeased;
   private final LastStore store;
-  private final FinalView finalView;
+  private final List<PendingProof> pendingProofs = new ArrayList<>(0);
+  private final Map<SurvivorProof, Integer> indexesByProof = new LinkedHashMap<>(0);
   private final List<FinalState> states = new ArrayList<>();
 
   FinalStateCollector(
@@ -33,7 +37,6 @@ final class FinalStateCollector {
     this.lastView = lastView;
     this.selfSlot = selfSlot;
     this.isLeased = isLeased;
-    finalView = new FinalView(lastView, lastView.getAddress(selfSlot));
     store = guard == null ? LastStore.NONE : describeStore(guard, acceptances);
   }
 
@@ -48,34 +51,46 @@ final class FinalStateCollector {
     addState(remnant, isLeased);
   }
 
+  void addState(Remnant remnant, boolean isSupplementary) {
+    addState(remnant, isSupplementary, 0);
+  }
+
   /**
    * A host keeps the row complete while a holder lacks the kind. A record that says "discard" has
    * no state, but keeps the older copies of a moved actor from passing as proven.
    */
-  void addState(Remnant remnant, boolean isSupplementary) {
+  private void addState(Remnant remnant, boolean isSupplementary, int proofIndex) {
     if (remnant.getUse() != CopyHeader.Use.IN_STORE
         && lastView.getProfile(selfSlot).canHost(remnant.key().getKindId())) {
       states.add(
           new FinalState(
-              clusterId, store, finalView, remnant, isSupplementary && !remnant.isProven()));
+              clusterId, store, null, remnant, isSupplementary && !remnant.isProven(), proofIndex));
     }
   }
 
-  /** The proofs of an earlier generation end with this process. */
+  /** Of the proofs that depend on other members, only that of a recovery outlasts this process. */
   void addRetainedCopy(RetainedCopy copy) {
-    Remnant remnant = copy.remnant.withoutConditionalProof();
+    int proofIndex = copy.survivorProof == null ? 0 : findProofIndex(copy.survivorProof);
+    Remnant remnant = proofIndex == 0 ? copy.remnant.withoutConditionalProof() : copy.remnant;
     FinalState earlier = copy.finalState;
     if (earlier == null) {
-      addRemnant(remnant);
+      addState(remnant, isLeased, proofIndex);
     } else {
+      boolean isSupplementary = earlier.isSupplementary() && !remnant.isProven();
       states.add(
           new FinalState(
-              earlier.clusterId(),
-              earlier.store(),
-              finalView,
-              remnant,
-              earlier.isSupplementary() && !remnant.isProven()));
+              earlier.clusterId(), earlier.store(), null, remnant, isSupplementary, proofIndex));
     }
+  }
+
+  /** Returns the {@link FinalState#proofIndex} of {@code proof}, or 0 if it has ended. */
+  private int findProofIndex(SurvivorProof proof) {
+    return indexesByProof.computeIfAbsent(
+        proof,
+        unused -> {
+          PendingProof pending = proof.toPendingProof(lastView);
+          return pending != null && pendingProofs.add(pending) ? pendingProofs.size() : 0;
+        });
   }
 
   void addInheritance(Inheritance inheritance) {
@@ -92,9 +107,17 @@ final class FinalStateCollector {
     held.frozen().forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot)));
   }
 
-  /** A member without states counts as a survivor too, also if it has given up its own pair. */
-  List<FinalState> listStates() {
+  /**
+   * A member without states counts as a survivor too, also if it has given up its own pair.
+   *
+   * @param isCounted whether the proof of an earlier recovery may count it as one
+   */
+  List<FinalState> listStates(boolean isCounted) {
+    FinalView finalView =
+        new FinalView(lastView, lastView.getAddress(selfSlot), List.copyOf(pendingProofs));
     boolean hasHolders = !lastView.listSlots(slot -> !lastView.getPair(slot).isEmpty()).isEmpty();
-    return states.isEmpty() && hasHolders ? List.of(FinalState.ofView(finalView)) : states;
+    return states.isEmpty() && (hasHolders || isCounted)
+        ? List.of(FinalState.ofView(finalView))
+        : states.stream().map(state -> state.withView(finalView)).toList();
   }
 }

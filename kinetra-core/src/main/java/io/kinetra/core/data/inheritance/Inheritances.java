@@ -51,10 +51,8 @@ public final class Inheritances extends DataComponent {
   public final MovedCopies moved;
   public final TakeoverPacer pacer;
   final RetainedCopies retained;
+  final SurvivorProofs proofs;
   private final ActorHost actorHost;
-
-  /** That of the recovery which began this generation. */
-  private @Nullable SurvivorProof proof;
 
   // What the ended generation has left, until the next one shows whether a recovery ended it.
   private View lastView = View.EMPTY;
@@ -84,6 +82,7 @@ public final class Inheritances extends DataComponent {
     this.replicas = replicas;
     reserver = new Reserver(context, transfers);
     moved = new MovedCopies(context, this);
+    proofs = new SurvivorProofs(context);
     retained = new RetainedCopies(context, this, actorHost);
     replicas.setRemnantListener(retained::add);
   }
@@ -106,11 +105,10 @@ public final class Inheritances extends DataComponent {
     }
     frozenCopies.forEach(this::startInheritance);
     frozenCopies.clear();
-    if (proof != null) {
-      proof.handleView(cluster.getView());
-    }
     if (previous.getView().getMemberCount() == 0) {
       handleFirstView();
+    } else {
+      proofs.handleView(cluster.getView());
     }
     lastView = cluster.getView();
     lastClusterId = cluster.getState().clusterId();
@@ -118,6 +116,9 @@ public final class Inheritances extends DataComponent {
   }
 
   private void handleFirstView() {
+    if (retained.isEmpty() || !isRecoveredFrom(lastView)) {
+      proofs.invalidateAll();
+    }
     if (isRecoveredFrom(lastView)) {
       retainSurvivingCopies();
     } else {
@@ -138,8 +139,7 @@ public final class Inheritances extends DataComponent {
 
   /** The newest copy of each name continues if the {@link SurvivorProof} holds. */
   private void retainSurvivingCopies() {
-    SurvivorProof newProof = new SurvivorProof(lastView, cluster.getState(), time.getNowNanos());
-    proof = newProof;
+    SurvivorProof newProof = proofs.startProof(lastView);
     Function<Remnant, RetainedCopy> toCopy =
         remnant -> {
           RetainedCopy copy = new RetainedCopy(remnant);
@@ -179,17 +179,22 @@ public final class Inheritances extends DataComponent {
 
   private void retainFinalStates() {
     FinalView finalView = findFinalView();
-    SurvivorProof newProof =
+    List<SurvivorProof> restored =
         finalView != null && isRecoveredFrom(finalView.view())
-            ? new SurvivorProof(finalView.view(), cluster.getState(), time.getNowNanos())
-            : null;
-    proof = newProof;
+            ? proofs.restoreProofs(finalView)
+            : List.of();
     // An unproven one is dropped without a load while its host's proven one awaits its turn.
     for (boolean isProven : new boolean[] {false, true}) {
       retained.addAll(
           finalStates.stream()
               .filter(state -> state.hasRecord() && state.isProven() == isProven)
-              .map(state -> new RetainedCopy(state, state.view() == null ? null : newProof)));
+              .map(
+                  state ->
+                      new RetainedCopy(
+                          state,
+                          state.view() == null || restored.isEmpty()
+                              ? null
+                              : restored.get(state.proofIndex()))));
     }
     finalStates = List.of();
   }
@@ -244,7 +249,7 @@ public final class Inheritances extends DataComponent {
     Stream.concat(frozenCopies.stream(), table.listCopies().stream())
         .map(RemainingCopies::of)
         .forEach(collector::addHeldCopies);
-    return collector.listStates();
+    return collector.listStates(proofs.isCounted());
   }
 
   /** Reads {@code held} only as the stream is consumed. */
@@ -289,10 +294,6 @@ public final class Inheritances extends DataComponent {
     frozenCopies.forEach(frozen -> heldCopies.add(RemainingCopies.of(frozen)));
     frozenCopies.clear();
     moved.handleGenerationEnd(ownStates::add);
-    if (proof != null) {
-      proof.invalidate();
-      proof = null;
-    }
     retained.handleGenerationEnd();
     reserver.handleGenerationEnd();
   }

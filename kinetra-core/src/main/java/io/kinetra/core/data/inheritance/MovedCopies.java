@@ -52,6 +52,7 @@ public final class MovedCopies extends DataComponent {
     public void onConfirmed(ActorKey key, long token, long sequence) {
       if (token == record.token() && sequence > record.sequence() && remove(this)) {
         owner.replicas.copies.retire(key, token);
+        addDiscard(key, createDiscard(record));
         if (target != null && target.isIn(cluster.getView())) {
           sender.send(target.slot(), new MovedReleased(key, token));
         }
@@ -67,6 +68,11 @@ public final class MovedCopies extends DataComponent {
 
   private final Inheritances owner;
   private final Map<ActorKey, MovedCopy> copiesByName = new Object2ObjectLinkedOpenHashMap<>(0);
+
+  /** The confirmed discard records that a holder may still lack. */
+  private final Map<ActorKey, ReplicaRecord> discardsByName =
+      new Object2ObjectLinkedOpenHashMap<>(0);
+
   private final Int2LongOpenHashMap unreleasedBytesBySlot = new Int2LongOpenHashMap(0);
 
   MovedCopies(DataContext context, Inheritances owner) {
@@ -134,15 +140,40 @@ public final class MovedCopies extends DataComponent {
   }
 
   private void voidCopies(MovedCopy copy) {
-    ReplicaRecord record =
-        new ReplicaRecord(
-            copy.record.token(), copy.record.sequence() + 1, DISCARD_METADATA, new byte[0]);
-    owner.replicas.copies.write(copy.reservation.key(), record, copy);
+    owner.replicas.copies.write(copy.reservation.key(), createDiscard(copy.record), copy);
   }
 
-  /** A successor confirms nothing without the row while this node has the state. */
+  private static ReplicaRecord createDiscard(ReplicaRecord last) {
+    return new ReplicaRecord(last.token(), last.sequence() + 1, DISCARD_METADATA, new byte[0]);
+  }
+
+  private void addDiscard(ActorKey key, ReplicaRecord discard) {
+    discardsByName.put(key, discard);
+    time.scheduleAfter(
+        CHECK_INTERVAL_NANOS,
+        () -> {
+          if (discardsByName.remove(key, discard) && isRetiring(key, discard)) {
+            addDiscard(key, discard);
+          }
+        });
+  }
+
+  private boolean isRetiring(ActorKey key, ReplicaRecord discard) {
+    ReplicaRecord confirmed = owner.replicas.copies.findConfirmed(key);
+    return confirmed != null && confirmed.token() == discard.token();
+  }
+
+  /**
+   * A successor confirms nothing without the row while this node has the state. Afterwards, the
+   * discard record keeps a lagging holder's copy from passing as proven.
+   */
   Stream<Remnant> streamRemnants() {
-    return copiesByName.values().stream().map(MovedCopies::toRemnant);
+    boolean isMember = cluster.getState().isMember();
+    return Stream.concat(
+        copiesByName.values().stream().map(MovedCopies::toRemnant),
+        discardsByName.entrySet().stream()
+            .filter(entry -> !isMember || isRetiring(entry.getKey(), entry.getValue()))
+            .map(entry -> new Remnant(entry.getKey(), entry.getValue(), Remnant.Source.HOST)));
   }
 
   private static Remnant toRemnant(MovedCopy copy) {
@@ -154,6 +185,7 @@ public final class MovedCopies extends DataComponent {
     streamRemnants().forEach(retainer);
     copiesByName.values().forEach(copy -> copy.timer.cancel());
     copiesByName.clear();
+    discardsByName.clear();
     unreleasedBytesBySlot.clear();
   }
 

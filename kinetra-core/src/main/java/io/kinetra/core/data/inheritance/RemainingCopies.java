@@ -3,6 +3,7 @@ package io.kinetra.core.data.inheritance;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.FrozenCopies;
+import io.kinetra.core.data.replica.FrozenCopies.Cause;
 import io.kinetra.core.data.replica.ReplicaRecord;
 
 /**
@@ -13,7 +14,9 @@ import io.kinetra.core.data.replica.ReplicaRecord;
  */
 record RemainingCopies(FrozenCopies frozen, boolean isProvable, int awaitedSlot) {
   static RemainingCopies of(FrozenCopies frozen) {
-    boolean isProvable = frozen.getCause() == FrozenCopies.Cause.GENERATION_ENDED;
+    boolean isProvable =
+        frozen.getCause() == Cause.GENERATION_ENDED
+            || frozen.getCause() == Cause.GENERATION_ENDED_AFTER_REMOVAL;
     return new RemainingCopies(frozen, isProvable, Inheritance.NO_PEER);
   }
 
@@ -23,6 +26,11 @@ record RemainingCopies(FrozenCopies frozen, boolean isProvable, int awaitedSlot)
       return new Remnant(key, record, Remnant.Source.DOUBTFUL);
     }
     boolean isLowerHolder = frozen.getHeirs().stream().allMatch(heir -> heir.slot() >= selfSlot);
-    return Remnant.ofHolder(key, record, isLowerHolder, awaitedSlot);
+    // A view that this node has missed may have taken it out of the pair.
+    int hostSlot =
+        frozen.getCause() == Cause.GENERATION_ENDED_AFTER_REMOVAL
+            ? frozen.getHost().slot()
+            : Remnant.NO_SLOT;
+    return Remnant.ofHolder(key, record, isLowerHolder, awaitedSlot, hostSlot);
   }
 }

@@ -8,7 +8,6 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.ShardedMap;
-import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.Origin;
@@ -220,6 +219,8 @@ final class RetainedCopies extends DataComponent {
       }
       RetainedCopy copy = sources.element().next();
       if (isUsable(copy)) {
+        // An owner in the ended generation may have finished the actor.
+        copy.isWriteOnly |= copy.survivorProof != null && copy.ownedNanos != RetainedCopy.NEVER;
         (copy.isWriteOnly ? unclaimedWriteOnly : unclaimed).add(copy);
         return register(copy);
       }
@@ -236,7 +237,10 @@ final class RetainedCopies extends DataComponent {
     if (state != null && !canStart) {
       unusableStates.add(state);
     }
-    return canStart && (copy.remnant.hasState() || copy.survivorProof != null);
+    // A copy that has outlasted a further generation is judged by the latest seal.
+    copy.isCounted = owner.proofs.isCounted() && (copy.isCounted || copy.survivorProof != null);
+    return canStart
+        && (copy.remnant.hasState() || copy.survivorProof != null || copy.isDiscardEvidence());
   }
 
   private Reserve register(RetainedCopy copy) {
@@ -329,8 +333,7 @@ final class RetainedCopies extends DataComponent {
     if (copy.survivorProof != null && isInvalid(copy.survivorProof)) {
       lowerReservation(copy);
     }
-    SurvivorProof proof = copy.survivorProof;
-    if (proof != null && proof.getState(time.getNowNanos()) == SurvivorProof.State.AWAITED) {
+    if (isAwaitingSurvivors(copy)) {
       return false;
     }
     if (copy.finalState != null) {
@@ -341,14 +344,10 @@ final class RetainedCopies extends DataComponent {
       }
       copy.age = store.deriveAge(acceptances);
     }
-    if (!copy.remnant.hasState()
-        && (proof == null || copy.remnant.getUse() == CopyHeader.Use.DISCARD)) {
-      // Its reservation only keeps the older copies of a moved actor from passing as proven.
-      if (proof == null || isOverdue(copy)) {
-        remove(copy);
-      } else {
-        scheduleRetry(copy);
-      }
+    if (copy.isDiscardEvidence()) {
+      awaitOlderCopies(copy);
+    } else if (!copy.remnant.hasState() && copy.survivorProof == null) {
+      remove(copy);
     } else if (owner.registrar.find(copy.getKey()) != null) {
       awaitOwner(copy, cluster.getSelfSlot());
     } else if (owner.checkAdmission(copy.getKey(), /* ignoresDrain= */ true) != null
@@ -358,6 +357,25 @@ final class RetainedCopies extends DataComponent {
       return tryClaim(copy);
     }
     return true;
+  }
+
+  /** A copy without a proof must not report a loss before a provable one is reserved. */
+  private boolean isAwaitingSurvivors(RetainedCopy copy) {
+    return copy.survivorProof == null
+        ? copy.isCounted && !copy.remnant.isProven() && owner.proofs.isAwaitingHosts()
+        : copy.survivorProof.getState(time.getNowNanos()) == SurvivorProof.State.AWAITED;
+  }
+
+  /** The older copies of a final state claim their names only while the store answers. */
+  private void awaitOlderCopies(RetainedCopy discard) {
+    if (!actorHost.isStoreResponsive()) {
+      discard.ownedNanos = time.getNowNanos();
+    }
+    if (isOverdue(discard)) {
+      remove(discard);
+    } else {
+      scheduleRetry(discard);
+    }
   }
 
   private boolean tryClaim(RetainedCopy copy) {
@@ -486,7 +504,7 @@ final class RetainedCopies extends DataComponent {
 
   /** Such a copy stays beside a newer final state, whose node may fail before it writes the row. */
   private static boolean isProvable(RetainedCopy copy) {
-    return copy.remnant.source() != Source.DOUBTFUL;
+    return copy.isCounted || copy.remnant.source() != Source.DOUBTFUL;
   }
 
   private static Position toPosition(RetainedCopy copy) {

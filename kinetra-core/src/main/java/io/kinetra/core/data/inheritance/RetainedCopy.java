@@ -24,6 +24,9 @@ final class RetainedCopy {
   /** Present while the survivors of a recovery may prove it together. */
   @Nullable SurvivorProof survivorProof;
 
+  /** Whether the proofs of other survivors rely on it, even if its own has ended. */
+  boolean isCounted;
+
   /** The view that removed this node, while the primary's history may prove it; otherwise 0. */
   int removalViewNumber;
 
@@ -78,13 +81,18 @@ final class RetainedCopy {
     long token = remnant.record().token();
     if (survivorProof != null && !survivorProof.toleratesFailures) {
       return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
-    } else if (survivorProof != null && remnant.getUse() == CopyHeader.Use.DISCARD) {
+    } else if (isDiscardEvidence()) {
       return new Reserve(getKey(), token, /* isTakeover= */ false);
     }
     boolean isYielding =
         mayHaveUnrankedRival && finalState != null && remnant.source() == Source.DOUBTFUL;
     return new Reserve(
         getKey(), token - (isYielding ? 2 : 1), /* isTakeover= */ false, remnant.getRank());
+  }
+
+  /** Returns whether it only keeps the older copies of a moved actor from passing as proven. */
+  boolean isDiscardEvidence() {
+    return (survivorProof != null || isCounted) && remnant.getUse() == CopyHeader.Use.DISCARD;
   }
 
   /**
@@ -109,10 +117,8 @@ final class RetainedCopy {
   Origin createOrigin(long nowNanos, boolean isRestartedKind, Consumer<Runnable> releaser) {
     boolean hasSurvived =
         survivorProof != null
-            && remnant.source() != Source.DOUBTFUL
             && survivorProof.getState(nowNanos) == SurvivorProof.State.VALID
-            && (remnant.otherHeirSlot() == Remnant.NO_SLOT
-                || survivorProof.hasSurvived(remnant.otherHeirSlot()));
+            && survivorProof.covers(remnant);
     boolean isProven = remnant.isProven() || removalViewNumber != 0 || hasSurvived;
     // An actor whose row is complete starts only if it was running, and has had no owner since.
     boolean isResumed = hasSurvived && !isWriteOnly && remnant.isResumable() && ownedNanos == NEVER;

@@ -1,6 +1,8 @@
 package io.kinetra.core.data.inheritance;
 
 import io.kinetra.core.codec.WireVersions;
+import io.kinetra.core.data.ledger.PendingProof;
+import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.model.AckLevel;
 import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.CopySeparation;
@@ -8,13 +10,16 @@ import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Survivor;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewNumbers;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether the survivors of a recovery together have every confirmed record. They do if the
@@ -24,7 +29,7 @@ import java.util.stream.Collectors;
  */
 final class SurvivorProof {
   /** Names wait for at most this long for the survivors to join. */
-  private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
+  static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
 
   /** AWAITED to VALID once all have joined or failed; either to INVALID, which is final. */
   enum State {
@@ -34,37 +39,95 @@ final class SurvivorProof {
   }
 
   private final View lastView;
-  private final Set<NodeAddress> addresses = new ObjectOpenHashSet<>();
-  private final List<Survivor> survivingHosts;
+  private final NodeAddress selfAddress;
+  private final List<Survivor> survivingHosts = new ArrayList<>();
   private final Set<Survivor> joinedHosts = new ObjectOpenHashSet<>();
-  private final int foundingViewNumber;
-  private final long deadlineNanos;
+
+  /** The slots in {@link #lastView} of the surviving hosts, and of those that have left. */
+  private final IntSortedSet survivedSlots = new IntAVLTreeSet();
+
+  private int foundingViewNumber;
+  private long deadlineNanos;
 
   /** False under wire version 6, in which a copy loses its proof to any newer one. */
   final boolean toleratesFailures;
 
   private State state = State.INVALID;
 
-  /** {@code first} is the snapshot of the first view after {@code lastView}. */
-  SurvivorProof(View lastView, ClusterState first, long nowNanos) {
+  private SurvivorProof(View lastView, ClusterState first) {
     this.lastView = lastView;
-    foundingViewNumber = first.view().getStoreEpoch().getFoundingViewNumber();
-    deadlineNanos = nowNanos + JOIN_TIMEOUT_NANOS;
+    selfAddress = first.view().getAddress(first.selfSlot());
     toleratesFailures = lastView.getWireVersion() >= WireVersions.V7;
-    first.survivors().forEach(survivor -> addresses.add(survivor.address()));
-    survivingHosts =
-        first.survivors().stream()
-            .filter(survivor -> isHost(lastView.findSlot(survivor.address())))
-            .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  /** Proves the copies from before the recovery; {@code first} has the first view after it. */
+  static SurvivorProof create(SurvivingMembers members, ClusterState first, long nowNanos) {
+    SurvivorProof proof = new SurvivorProof(members.view, first);
+    if (members.isSeparationKept) {
+      IntList hostSlots = members.view.listSlots(proof::isHost);
+      proof.start(
+          new PendingProof(members.view, hostSlots, IntList.of()), members, first, nowNanos);
+    }
+    return proof;
+  }
+
+  /** Continues the proof of an earlier recovery, which the previous process has left. */
+  static SurvivorProof restore(
+      PendingProof pending, SurvivingMembers members, ClusterState first, long nowNanos) {
+    SurvivorProof proof = new SurvivorProof(pending.view(), first);
+    proof.start(pending, members, first, nowNanos);
+    return proof;
+  }
+
+  /** Continues this proof through a further recovery, which has followed {@code endedView}. */
+  void resume(View endedView, SurvivingMembers members, ClusterState first, long nowNanos) {
+    PendingProof pending = toPendingProof(endedView);
+    state = State.INVALID;
+    if (pending != null) {
+      start(pending, members, first, nowNanos);
+    }
+  }
+
+  private void start(
+      PendingProof pending, SurvivingMembers members, ClusterState first, long nowNanos) {
     View view = first.view();
-    Survivor self =
-        new Survivor(view.getAddress(first.selfSlot()), view.getJoinId(first.selfSlot()));
+    foundingViewNumber = view.getStoreEpoch().getFoundingViewNumber();
+    deadlineNanos = nowNanos + JOIN_TIMEOUT_NANOS;
+    survivingHosts.clear();
+    joinedHosts.clear();
+    survivedSlots.clear();
+    survivedSlots.addAll(pending.leftSlots());
+    for (int slot : pending.survivingSlots()) {
+      Survivor host = members.findSurvivor(lastView.getAddress(slot));
+      if (host != null) {
+        survivingHosts.add(host);
+        survivedSlots.add(slot);
+      }
+    }
+    Survivor self = new Survivor(selfAddress, view.getJoinId(first.selfSlot()));
     // The reservations of two wire versions do not compare.
     boolean hasSameRules = toleratesFailures == (view.getWireVersion() >= WireVersions.V7);
     if (survivingHosts.contains(self) && hasSameRules && isSingleFailure()) {
       state = State.AWAITED;
       handleView(view);
     }
+  }
+
+  /** Returns what a recovery from {@code endedView}, this generation's last, can continue. */
+  @Nullable PendingProof toPendingProof(View endedView) {
+    if (state == State.INVALID || !toleratesFailures) {
+      return null;
+    }
+    IntSortedSet survivingSlots = new IntAVLTreeSet();
+    IntSortedSet leftSlots = new IntAVLTreeSet(survivedSlots);
+    for (Survivor host : survivingHosts) {
+      leftSlots.remove(findSlot(host));
+      if (host.isIn(endedView)) {
+        survivingSlots.add(findSlot(host));
+      }
+    }
+    return new PendingProof(
+        lastView, new IntArrayList(survivingSlots), new IntArrayList(leftSlots));
   }
 
   State getState(long nowNanos) {
@@ -74,9 +137,15 @@ final class SurvivorProof {
     return state;
   }
 
-  /** Returns whether the member in {@code slot} of the last view still offers its memory. */
-  boolean hasSurvived(int slot) {
-    return addresses.contains(lastView.getAddress(slot));
+  /** Returns whether a valid proof applies to {@code remnant}, which is of the last view. */
+  boolean covers(Remnant remnant) {
+    int selfSlot = lastView.findSlot(selfAddress);
+    return remnant.source() != Remnant.Source.DOUBTFUL
+        && (remnant.otherHeirSlot() == Remnant.NO_SLOT
+            || survivedSlots.contains(remnant.otherHeirSlot()))
+        && (remnant.hostSlot() == Remnant.NO_SLOT
+            || lastView.getPair(remnant.hostSlot()).holders().stream()
+                .anyMatch(holder -> holder.slot() == selfSlot));
   }
 
   /** Another survivor may have {@code token} from a view that this one has missed. */
@@ -97,12 +166,16 @@ final class SurvivorProof {
   private void removeSurvivors(Predicate<Survivor> hasFailed) {
     List<Survivor> failedHosts = survivingHosts.stream().filter(hasFailed).toList();
     survivingHosts.removeIf(hasFailed);
-    failedHosts.forEach(host -> addresses.remove(host.address()));
+    failedHosts.forEach(host -> survivedSlots.remove(findSlot(host)));
     if (!failedHosts.isEmpty() && !(toleratesFailures && isSingleFailure())) {
       state = State.INVALID;
     } else if (state == State.AWAITED && joinedHosts.containsAll(survivingHosts)) {
       state = State.VALID;
     }
+  }
+
+  private int findSlot(Survivor host) {
+    return lastView.findSlot(host.address());
   }
 
   private static boolean hasLeft(Survivor host, View view) {
@@ -115,12 +188,12 @@ final class SurvivorProof {
   }
 
   private boolean isSingleFailure() {
-    IntList failedSlots = lastView.listSlots(slot -> isHost(slot) && !hasSurvived(slot));
+    IntList failedSlots = lastView.listSlots(slot -> isHost(slot) && !survivedSlots.contains(slot));
     return new CopySeparation(lastView).exceeds(AckLevel.findSpread(lastView, failedSlots))
         && failedSlots.intStream().allMatch(this::hasNoRemovedHolder);
   }
 
   private boolean isHost(int slot) {
-    return slot >= 0 && !lastView.getProfile(slot).kinds().isEmpty();
+    return SurvivingMembers.isHost(lastView, slot);
   }
 }

@@ -12,16 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param remnant if it is proven, it completes the row, and is otherwise only the newest state left
  * @param isSupplementary whether release 0.4.0 must not read it. That release ranks all states of
  *     an activation alike, so this unproven one could start instead of the host's
+ * @param proofIndex 0 if the record is of {@code view}, and otherwise one more than the index of
+ *     the {@link PendingProof} of its recovery
  */
 public record FinalState(
     long clusterId,
     LastStore store,
     @Nullable FinalView view,
     Remnant remnant,
-    boolean isSupplementary) {
+    boolean isSupplementary,
+    int proofIndex) {
   /** Creates one that release 0.4.0 may read. */
   public FinalState(long clusterId, LastStore store, @Nullable FinalView view, Remnant remnant) {
-    this(clusterId, store, view, remnant, /* isSupplementary= */ false);
+    this(clusterId, store, view, remnant, /* isSupplementary= */ false, 0);
   }
 
   /** Returns the only entry of a member that had no state. It just carries {@code view}. */
@@ -43,7 +46,7 @@ public record FinalState(
   }
 
   public FinalState withView(@Nullable FinalView newView) {
-    return new FinalState(clusterId, store, newView, remnant, isSupplementary);
+    return new FinalState(clusterId, store, newView, remnant, isSupplementary, proofIndex);
   }
 
   public boolean isProven() {

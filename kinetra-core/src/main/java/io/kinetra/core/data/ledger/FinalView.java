@@ -8,15 +8,38 @@ import io.kinetra.core.model.SnapshotAssembler;
 import io.kinetra.core.model.StoreEpoch;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewRef;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The last view of the stopped member at {@code address}. Its {@link FinalState}s are all that it
  * had in memory, so its next process counts as a survivor of a recovery from that view. No later
  * process may get it, because the next one can have held newer copies.
+ *
+ * @param pendingProofs those to which the states refer by {@link FinalState#proofIndex}
  */
-public record FinalView(View view, NodeAddress address) {
+public record FinalView(View view, NodeAddress address, List<PendingProof> pendingProofs) {
+  public FinalView(View view, NodeAddress address) {
+    this(view, address, List.of());
+  }
+
   public static FinalView read(WireReader reader) {
     NodeAddress address = NodeAddress.read(reader);
+    View view = readView(reader);
+    List<PendingProof> proofs = new ArrayList<>();
+    for (int count = reader.readVarInt(); count > 0; count--) {
+      proofs.add(PendingProof.read(reader));
+    }
+    return new FinalView(view, address, proofs);
+  }
+
+  public void write(WireWriter writer) {
+    writeView(view, address.write(writer));
+    writer.writeVarLong(pendingProofs.size());
+    pendingProofs.forEach(proof -> proof.write(writer));
+  }
+
+  static View readView(WireReader reader) {
     SnapshotAssembler assembler =
         new SnapshotAssembler(
             ViewRef.read(reader),
@@ -29,11 +52,11 @@ public record FinalView(View view, NodeAddress address) {
     while (!assembler.isComplete()) {
       assembler.append(reader.readBytes());
     }
-    return new FinalView(assembler.build(), address);
+    return assembler.build();
   }
 
-  public void write(WireWriter writer) {
-    view.getRef().write(address.write(writer));
+  static void writeView(View view, WireWriter writer) {
+    view.getRef().write(writer);
     writer.writeVarLong(view.getSlotCount()).writeVarLong(view.getWireVersion());
     writer.writeLong(view.getStoreId()).writeVarLong(view.getDiscardViewNumber());
     view.getPauseSetting().write(view.getStoreEpoch().write(writer));

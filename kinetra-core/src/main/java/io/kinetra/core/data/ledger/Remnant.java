@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastWrite present if the row may be complete, and lack this state
  * @param otherHeirSlot the heir whose copies a proof needs too, in the last view of the record's
  *     generation, or {@link #NO_SLOT}
+ * @param hostSlot the host whose pair must still name this holder for a proof, or {@link #NO_SLOT}
  */
 public record Remnant(
     ActorKey key,
@@ -21,7 +22,8 @@ public record Remnant(
     Source source,
     boolean isResumable,
     @Nullable LastWrite lastWrite,
-    int otherHeirSlot) {
+    int otherHeirSlot,
+    int hostSlot) {
   public static final int NO_SLOT = -1;
 
   /** Nodes compare ranks, so this is part of the wire format. */
@@ -52,7 +54,7 @@ public record Remnant(
       Source source,
       boolean isResumable,
       @Nullable LastWrite lastWrite) {
-    this(key, record, source, isResumable, lastWrite, NO_SLOT);
+    this(key, record, source, isResumable, lastWrite, NO_SLOT, NO_SLOT);
   }
 
   /** Creates the remnant of a running actor, without a {@code lastWrite}. */
@@ -62,7 +64,7 @@ public record Remnant(
 
   /** Creates a holder's remnant. The names of one anchor prefer the same holder. */
   public static Remnant ofHolder(
-      ActorKey key, ReplicaRecord record, boolean isLowerHolder, int otherHeirSlot) {
+      ActorKey key, ReplicaRecord record, boolean isLowerHolder, int otherHeirSlot, int hostSlot) {
     boolean isTaker = CopyHeader.decode(record.metadata()).prefersLowerHolder() == isLowerHolder;
     return new Remnant(
         key,
@@ -70,11 +72,12 @@ public record Remnant(
         isTaker ? Source.TAKER : Source.KEEPER,
         /* isResumable= */ true,
         null,
-        otherHeirSlot);
+        otherHeirSlot,
+        hostSlot);
   }
 
   public Remnant withSource(Source newSource) {
-    return new Remnant(key, record, newSource, isResumable, lastWrite, otherHeirSlot);
+    return new Remnant(key, record, newSource, isResumable, lastWrite, otherHeirSlot, hostSlot);
   }
 
   /** Returns it as doubtful, unless it is proven by itself. */

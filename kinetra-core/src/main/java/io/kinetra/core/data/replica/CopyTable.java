@@ -138,10 +138,11 @@ public final class CopyTable extends DataComponent {
 
   private FrozenCopies freeze(CopyReceiver receiver, View lastView, boolean hasGenerationEnded) {
     List<MemberRef> heirs = lastView.getPair(receiver.host.slot()).holders();
-    Cause endCause =
-        !heirs.contains(self) && receiver.hasSeenRemoval
-            ? Cause.GENERATION_ENDED_OUTSIDE_PAIR
-            : Cause.GENERATION_ENDED;
+    Cause causeAfterRemoval =
+        heirs.contains(self)
+            ? Cause.GENERATION_ENDED_AFTER_REMOVAL
+            : Cause.GENERATION_ENDED_OUTSIDE_PAIR;
+    Cause endCause = receiver.hasSeenRemoval ? causeAfterRemoval : Cause.GENERATION_ENDED;
     Cause cause = hasGenerationEnded ? endCause : Cause.HOST_REMOVED;
     return new FrozenCopies(receiver.host, heirs, receiver.records, cause, receiver.isDemoted);
   }

@@ -18,9 +18,11 @@ public final class FrozenCopies {
   public enum Cause {
     HOST_REMOVED,
     GENERATION_ENDED,
+    /** As the last, but some member has been removed since the stream began. */
+    GENERATION_ENDED_AFTER_REMOVAL,
     /**
-     * As the last, but the host's pair does not name this member, and some member has been removed
-     * since the stream began. So its names may have moved, and lost their newer copies.
+     * As the last, but the host's pair does not name this member. So its names may have moved, and
+     * lost their newer copies.
      */
     GENERATION_ENDED_OUTSIDE_PAIR
   }

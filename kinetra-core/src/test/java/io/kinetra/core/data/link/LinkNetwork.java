@@ -8,6 +8,7 @@ import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
+import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.model.View;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.Transport;
@@ -179,7 +180,7 @@ final class LinkNetwork {
               deadRefutations,
               deadRefutations.keySet(),
               IntSet.of(),
-              List.of(),
+              SurvivorList.EMPTY,
               /* canFork= */ false));
       schedulePoll(nowNanos);
     }

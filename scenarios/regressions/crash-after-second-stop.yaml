@@ -1,8 +1,8 @@
-# S11: name=session-3 has lost its state, although at most one process, machine or zone at a time has failed since its start
+# After two stops in one outage of the store, a host crashes before it has written its rows.
 version: 1
 name: crash-after-second-stop
 seed: 1
-duration: 25s
+duration: 55s
 cluster: {nodes: 2, machines: 2}
 workload: {actors: 6, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
 expect: [outage, overload]
