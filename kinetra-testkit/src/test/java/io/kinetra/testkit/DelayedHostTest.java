@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replicated actor with a timer from a handler, on a host whose links are delayed. */
 class DelayedHostTest {
@@ -61,9 +60,6 @@ class DelayedHostTest {
 
   /** The delay ends within the 15 s of S7, so waiting would keep both S6 and S7. */
   @Test
-  @ExpectedToFail(
-      value = "K67: late acks move the actor after 7 s, although the delay ends in time",
-      withExceptions = AssertionError.class)
   void keepsTheTimerThroughADelayOfTenSeconds() {
     replicateDuringDelay(1_000, 10, () -> {});
     actors.runSeconds(40);

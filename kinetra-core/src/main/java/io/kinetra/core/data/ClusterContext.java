@@ -16,6 +16,7 @@ public final class ClusterContext {
   private final LoopTime time;
   private final LinkLayer links;
   private final ShardTransitions transitions;
+  private final SlowRoundTrips roundTrips;
   private ClusterState state = ClusterState.INITIAL;
   private ShardTable shards = ShardTable.EMPTY;
   private boolean isDraining;
@@ -27,6 +28,7 @@ public final class ClusterContext {
     this.time = time;
     this.links = links;
     transitions = new ShardTransitions(this, time);
+    roundTrips = new SlowRoundTrips(time, links);
   }
 
   /** Installs {@code next}, with a new shard table if its view differs. */
@@ -67,6 +69,10 @@ public final class ClusterContext {
 
   public ShardTransitions getTransitions() {
     return transitions;
+  }
+
+  public SlowRoundTrips getRoundTrips() {
+    return roundTrips;
   }
 
   /** Returns the slot of the primary of the shard of {@code key}. */

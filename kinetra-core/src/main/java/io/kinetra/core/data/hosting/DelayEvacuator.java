@@ -16,11 +16,22 @@ import java.util.Iterator;
  * Moves the replicated actors of a host whose links are delayed to its holders. Such a host passes
  * its trials, but a replicated reply crosses its links up to three times, and so comes too late.
  *
- * <p>Like placement, it ends no timer or watch (S6), until requests have timed out for so long that
- * the name would stay unreachable (S7). Such a move reports what it ends.
+ * <p>Like placement, it ends no timer or watch (S6), until the last moment at which a move still
+ * makes the name reachable in time (S7). Such a move reports what it ends.
  */
 final class DelayEvacuator extends DataComponent {
   private static final long PASS_INTERVAL_NANOS = 250_000_000;
+  private static final long PROBE_INTERVAL_NANOS = 100_000_000;
+
+  /** For this long, S7 lets a name be unreachable. */
+  private static final long MAX_OUTAGE_NANOS = 15_000_000_000L;
+
+  /** The actor's pending changes, its last record, the offer and the claim. */
+  private static final double ROUND_TRIPS_PER_MOVE = 4.75;
+
+  /** About this many actors move at once. */
+  private static final int ACTORS_PER_BATCH = 512;
+
   private static final long TIMEOUT_NANOS = 5_000_000_000L;
   private static final int MAX_PENDING_COUNT = 1_024;
   private static final HandOverRequest REQUEST =
@@ -36,6 +47,7 @@ final class DelayEvacuator extends DataComponent {
   private final IncrementalTask pass = new IncrementalTask(time, this::visitNextActor);
   private Iterator<HostedActor> actors = Collections.emptyIterator();
   private long nextPassNanos = Long.MIN_VALUE;
+  private long nextProbeNanos = Long.MIN_VALUE;
 
   DelayEvacuator(DataContext context, ActorRuntime runtime, CopySender copies) {
     super(context);
@@ -45,15 +57,50 @@ final class DelayEvacuator extends DataComponent {
   }
 
   void poll() {
-    if (isDue() && time.getNowNanos() >= nextPassNanos) {
-      nextPassNanos = time.getNowNanos() + PASS_INTERVAL_NANOS;
+    long nowNanos = time.getNowNanos();
+    if (!copies.isDelayed()) {
+      return;
+    }
+    CopySender.Outage outage = copies.findOutage();
+    if (outage != null && nowNanos >= nextProbeNanos) {
+      probeHolders();
+      time.scheduleAt(nextProbeNanos, this::poll);
+    }
+    if (isDue() && nowNanos >= nextPassNanos) {
+      nextPassNanos = nowNanos + PASS_INTERVAL_NANOS;
+      if (outage != null && !isOutageLasting()) {
+        nextPassNanos = Math.min(nextPassNanos, computeDeadlineNanos(outage));
+      }
       actors = actors.hasNext() ? actors : runtime.registrar.listAll().iterator();
       pass.start();
     }
   }
 
+  /** Returns the last time at which the actors can stop, and still run elsewhere in time. */
+  private long computeDeadlineNanos(CopySender.Outage outage) {
+    int batchCount = 1 + runtime.registrar.getCount() / ACTORS_PER_BATCH;
+    long moveNanos = (long) (ROUND_TRIPS_PER_MOVE * outage.roundTripNanos() * batchCount);
+    return outage.startNanos() + MAX_OUTAGE_NANOS - Math.min(moveNanos, MAX_OUTAGE_NANOS / 2);
+  }
+
+  private boolean isOutageLasting() {
+    CopySender.Outage outage = copies.findOutage();
+    return outage != null && time.getNowNanos() >= computeDeadlineNanos(outage);
+  }
+
+  /** Rare records would show the end of a delay, or its persistence, too late. */
+  private void probeHolders() {
+    long nowNanos = time.getNowNanos();
+    nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    for (int slot : copies.listTimelyHolders().toIntArray()) {
+      if (!cluster.isUnresponsive(slot)) {
+        runtime.router.getOutputs().probeMember(slot, () -> copies.addProbeAnswer(nowNanos));
+      }
+    }
+  }
+
   private boolean isDue() {
-    return copies.isDelayed() && (isPlacementEnabled || copies.isDelayAnOutage());
+    return copies.isDelayed() && (isPlacementEnabled || isOutageLasting());
   }
 
   private boolean hasOwnVersion(int slot) {
@@ -72,23 +119,22 @@ final class DelayEvacuator extends DataComponent {
       return IncrementalTask.COMPLETE;
     }
     HostedActor actor = actors.next();
-    if (actor.hostedKind.isReplicated && actor.isRunning() && !actor.isInTransit()) {
+    boolean isOutage = isOutageLasting();
+    boolean isFree = isOutage ? actor.canPreemptMove() : !actor.isInTransit();
+    if (actor.hostedKind.isReplicated && actor.isRunning() && isFree) {
       IntList slots = copies.listTimelyHolders();
       slots.removeIf(
           slot -> cluster.isFull(slot) || !runtime.hosts.canHost(slot, actor.getKey().getKindId()));
-      boolean isOutage = copies.isDelayAnOutage();
       if (!isOutage || slots.intStream().anyMatch(this::hasOwnVersion)) {
         slots.removeIf(slot -> !hasOwnVersion(slot));
       }
       if (!slots.isEmpty()) {
         int slot = slots.getInt(Math.floorMod(runtime.replicas.getGroupHash(actor), slots.size()));
-        runtime.outbound.startMove(
-            actor,
-            slot,
-            MoveCause.LOAD,
-            isOutage ? OUTAGE_REQUEST : REQUEST,
-            TIMEOUT_NANOS,
-            result -> {});
+        if (isOutage) {
+          runtime.outbound.startUnpreparedMove(actor, slot, OUTAGE_REQUEST);
+        } else {
+          runtime.outbound.startMove(actor, slot, MoveCause.LOAD, REQUEST, TIMEOUT_NANOS, result -> {});
+        }
       }
     }
     return 1;

@@ -215,10 +215,8 @@ public final class Deliveries extends DataComponent {
     if (actor == null || !(actor.isRegistered() || actor.isInTransit())) {
       return handleUnhosted(message, isBlocked || actor != null);
     }
-    // A move's target is named only once it has confirmed, so until then callers keep their
-    // messages.
     if (isBlocked || !buffers.tryBuffer(actor, toBuffered(message))) {
-      bounce(message, cluster.getSelfSlot());
+      bounce(message, actor.selectRedirectSlot(cluster.getSelfSlot()));
     }
     return null;
   }

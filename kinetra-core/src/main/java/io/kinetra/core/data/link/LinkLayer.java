@@ -259,6 +259,16 @@ public final class LinkLayer implements Loop {
         + StreamHeader.toNanos(link.path.getSmoothedRttTicks());
   }
 
+  /** See {@link CommonRoundTrip}. */
+  public long getCommonRoundTripNanos() {
+    return StreamHeader.toNanos(table.commonRoundTrip.getTicks());
+  }
+
+  /** Returns the most links that a small message to {@code slot} crosses. */
+  public int countHops(int slot) {
+    return routed.isRoutedTo(slot) ? RoutedStreams.MAX_HOP_COUNT : 1;
+  }
+
   /** Returns how long a new message to {@code slot} would wait behind earlier ones. */
   public long estimateWaitNanos(int slot) {
     return gate.estimateWaitNanos(slot);

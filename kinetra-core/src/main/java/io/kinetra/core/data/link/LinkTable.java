@@ -38,6 +38,8 @@ final class LinkTable {
   /** The round-trip time over all links, which a new link starts from. */
   final PathEstimator averagePath = new PathEstimator();
 
+  final CommonRoundTrip commonRoundTrip = new CommonRoundTrip();
+
   /** Whether all round trips within this machine have lately been long, and not because of load. */
   boolean hasLocalDelay;
 
@@ -160,6 +162,7 @@ final class LinkTable {
   void addRttSample(Link link, int nowTicks, int sampleTicks) {
     link.path.addRttSample(nowTicks, sampleTicks);
     averagePath.addRttSample(nowTicks, sampleTicks);
+    commonRoundTrip.addSample(link.slot, sampleTicks);
     if (!link.isRemote) {
       boolean isDelayed =
           sampleTicks > MAX_LOCAL_RTT_TICKS

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * its own link works while the routers stay silent, it continues there.
  */
 final class RoutedStreams {
+  /** To a router of this machine, to one of the other machine, and on to the member. */
+  static final int MAX_HOP_COUNT = 3;
+
   private static final long TICK_NANOS = 25_000_000;
 
   /** An ack waits for a message in the other direction for one to two of these periods. */
@@ -134,6 +137,11 @@ final class RoutedStreams {
   boolean isDirect(int slot) {
     RoutedStream stream = findStream(slot);
     return stream == null || (stream.isDirect && findRetainingStream(slot) == null);
+  }
+
+  /** Returns whether small messages to the member in {@code slot} may go through routers. */
+  boolean isRoutedTo(int slot) {
+    return demand.isActive() && table.getState().view().isOccupied(slot) && table.isRemote(slot);
   }
 
   /** Returns whether small messages on {@code link} may have to go through routers instead. */

@@ -20,17 +20,32 @@ public record BufferedMessage(int slot, int generation, Envelope envelope, long 
   /** The encoded length beyond the payload and the name, at most. */
   private static final int MAX_HEADER_LENGTH = 64;
 
+  /** Leaves a new request time for a fast move, whatever an earlier pause has measured. */
+  private static final double MAX_TRANSIT_SHARE = 0.45;
+
   BufferedMessage(MovedMessage moved, long receivedNanos) {
     this(moved.slot(), moved.generation(), moved.envelope(), receivedNanos);
   }
 
-  MovedMessage toMoved(long nowNanos, long defaultTimeoutNanos) {
+  MovedMessage toMoved(long nowNanos, long transitNanos, long defaultTimeoutNanos) {
+    long chargedNanos = nowNanos + limitTransitNanos(transitNanos, defaultTimeoutNanos);
     return new MovedMessage(
         slot,
         generation,
         isRequest()
-            ? envelope.withRemainingTimeout(getDeadlineNanos(defaultTimeoutNanos) - nowNanos)
+            ? envelope.withRemainingTimeout(getDeadlineNanos(defaultTimeoutNanos) - chargedNanos)
             : envelope);
+  }
+
+  /** Returns whether a request has used over {@code share} of its timeout, with its transit. */
+  boolean isOlderThan(double share, long nowNanos, long transitNanos, long defaultTimeoutNanos) {
+    long ageNanos = nowNanos - receivedNanos + limitTransitNanos(transitNanos, defaultTimeoutNanos);
+    return canExpire() && envelope.computeElapsedShare(ageNanos, defaultTimeoutNanos) > share;
+  }
+
+  private long limitTransitNanos(long transitNanos, long defaultTimeoutNanos) {
+    long remainingNanos = getDeadlineNanos(defaultTimeoutNanos) - receivedNanos;
+    return Math.min(transitNanos, (long) (remainingNanos * MAX_TRANSIT_SHARE));
   }
 
   /** Returns the deadline of a request, which is late by its time in the network. */

@@ -1,11 +1,14 @@
 package io.kinetra.core.data.migration;
 
+import io.kinetra.api.Cancellable;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.api.StartReason;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.StreamStamp;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
+import io.kinetra.core.data.DataConfig;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.registry.Directory;
 import io.kinetra.core.data.registry.Registrar;
@@ -32,6 +35,13 @@ public final class InboundMigrations extends DataComponent {
   private static final int MAX_FAILED_NAME_COUNT = 4_096;
   private static final int MAX_STARTER_COUNT = 4_096;
 
+  /**
+   * The share of its timeout after which a target refuses an offered request. The source's copy is
+   * at least as old, and it delivers none beyond {@link MigrationBuffers#MAX_WAIT_SHARE}, so no
+   * refused request is handled there if the move fails.
+   */
+  private static final double MAX_CLAIM_WAIT_SHARE = MigrationBuffers.MAX_WAIT_SHARE + 0.1;
+
   /** A message that has started an actor, and has been returned to its sender meanwhile. */
   private record Starter(int senderSlot, int senderGeneration, long firstId) {}
 
@@ -55,6 +65,11 @@ public final class InboundMigrations extends DataComponent {
     private boolean isLastOffer;
     private boolean mustKeepState;
     private String startFailure = "";
+
+    /** The migration of this node that had offered the messages to a failed target, or null. */
+    private @Nullable OutboundMigration orphan;
+
+    private Cancellable expiryTimer = () -> {};
 
     InboundMigration(
         byte @Nullable [] state,
@@ -123,6 +138,10 @@ public final class InboundMigrations extends DataComponent {
       if (creation != null) {
         messages.remove();
       }
+      expiryTimer.cancel();
+      if (orphan != null) {
+        refuseOlderThan(MigrationBuffers.MAX_WAIT_SHARE, orphan.transitNanos);
+      }
       actor.hasRestored = hasPredecessorRestored;
       actor.isHoldingState = !startFailure.isEmpty();
       watermarks.forEach(actor::addWatermark);
@@ -139,10 +158,36 @@ public final class InboundMigrations extends DataComponent {
 
     @Override
     public void onRefused(Refusal refusal) {
+      expiryTimer.cancel();
       if (creation != null && refusal == Refusal.START_FAILED) {
         refuse(creation, new Outcome.Refused<>(refusal));
       }
       listener.accept(refusal);
+    }
+
+    /** Refuses the offered requests for which the claim takes too long, until it has ended. */
+    private void scheduleExpiry() {
+      if (messages.stream().anyMatch(BufferedMessage::canExpire)) {
+        expiryTimer =
+            time.scheduleAfter(
+                MigrationBuffers.EXPIRY_INTERVAL_NANOS,
+                () -> {
+                  refuseOlderThan(MAX_CLAIM_WAIT_SHARE, 0);
+                  scheduleExpiry();
+                });
+      }
+    }
+
+    private void refuseOlderThan(double share, long transitNanos) {
+      messages.removeIf(
+          message -> {
+            boolean isExpired =
+                message.isOlderThan(share, time.getNowNanos(), transitNanos, defaultTimeoutNanos);
+            if (isExpired) {
+              refuse(message, MigrationBuffers.SLOW_MOVE);
+            }
+            return isExpired;
+          });
     }
   }
 
@@ -150,6 +195,7 @@ public final class InboundMigrations extends DataComponent {
   private final Directory directory;
   private final Registrar<? extends MovableActor> registrar;
   private final Responder responder;
+  private final long defaultTimeoutNanos;
   final StateReceiver stateReceiver;
 
   /** The names whose last delegated start failed. Their next message stays, to learn the reason. */
@@ -174,6 +220,7 @@ public final class InboundMigrations extends DataComponent {
     this.registrar = registrar;
     this.responder = responder;
     this.stateReceiver = stateReceiver;
+    defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
   }
 
   /**
@@ -220,6 +267,10 @@ public final class InboundMigrations extends DataComponent {
       migration.mustKeepState = mustKeepState;
       migration.origin =
           returnFailureListener == null && message.state() != null ? predecessor : null;
+      // Only from version 7 does a source that restarts the actor refuse its old requests.
+      if (message.state() != null && cluster.getView().getWireVersion() >= WireVersions.V7) {
+        migration.scheduleExpiry();
+      }
       claim(key, predecessor, migration);
     }
   }
@@ -276,6 +327,7 @@ public final class InboundMigrations extends DataComponent {
         new InboundMigration(migration.state, actor.listWatermarks(), migration.messages, listener);
     successor.hasPredecessorRestored = actor.hasRestored;
     successor.mustKeepState = true;
+    successor.orphan = offerViewNumber == 0 || migration.state == null ? null : migration;
     successor.failedReplica = migration.failedReplica;
     successor.startFailure = migration.startFailure;
     claim(

@@ -25,7 +25,7 @@ public final class MigrationBuffers extends DataComponent {
       new Outcome.Refused<>(Refusal.UNAVAILABLE, "the actor is moving or stopping");
 
   /** A move that nobody asked for began among responsive members, so it is late by their load. */
-  private static final Outcome.Refused<?> SLOW_MOVE =
+  static final Outcome.Refused<?> SLOW_MOVE =
       new Outcome.Refused<>(Refusal.OVERLOADED, "the actor is moving between busy nodes");
 
   /** Beyond these limits, of one buffer and of all, callers hold their messages. */
@@ -48,15 +48,18 @@ public final class MigrationBuffers extends DataComponent {
   private static final Outcome.Refused<?> EXCESSIVE =
       new Outcome.Refused<>(Refusal.OVERLOADED, "the actor's backlog is too large to move");
 
-  private static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
+  static final long EXPIRY_INTERVAL_NANOS = 10_000_000;
 
   /** A faster reply fits into every attempt of a drain, and so needs no record. */
   private static final long MIN_SLOW_REPLY_NANOS = 25_000_000;
 
   // The shares of its timeout for which a request may wait here, and by which it must be answered.
   private static final double MIN_WAIT_SHARE = 0.05;
-  private static final double MAX_WAIT_SHARE = 0.5;
+  static final double MAX_WAIT_SHARE = 0.5;
   private static final double MAX_ANSWER_SHARE = 0.9;
+
+  /** The request, the offer and the answer each take half of one, and slow ones vary widely. */
+  private static final int TRANSIT_ROUND_TRIPS = 3;
 
   private final InboundMigrations inbound;
   private final long defaultTimeoutNanos;
@@ -122,11 +125,13 @@ public final class MigrationBuffers extends DataComponent {
       return;
     }
     double waitShare = waitSharesByName.getOrDefault(migration.actor.getKey(), MAX_WAIT_SHARE);
+    long roundTripNanos = cluster.getRoundTrips().estimateNanos(migration.targetSlot);
+    migration.transitNanos = Math.max(migration.transitNanos, TRANSIT_ROUND_TRIPS * roundTripNanos);
     migration.messages.removeIf(
         message -> {
           boolean isExpired =
-              message.canExpire()
-                  && getElapsedShare(message.envelope(), message.receivedNanos()) > waitShare;
+              message.isOlderThan(
+                  waitShare, time.getNowNanos(), migration.transitNanos, defaultTimeoutNanos);
           if (isExpired) {
             refuseOverdue(migration, message);
           }
@@ -240,6 +245,10 @@ public final class MigrationBuffers extends DataComponent {
    */
   public boolean tryBuffer(MovableActor actor, BufferedMessage message) {
     OutboundMigration migration = actor.migration;
+    if (migration != null && isLateForOffer(migration, message)) {
+      refuseOverdue(migration, message);
+      return true;
+    }
     if (migration == null || !migration.isBufferOpen() || !tryReserveBytes(migration, message)) {
       return false;
     }
@@ -257,6 +266,18 @@ public final class MigrationBuffers extends DataComponent {
       }
     }
     return true;
+  }
+
+  /**
+   * Returns whether a request has waited too long at its caller for a target that is only slow.
+   * That caller sees nothing but this node's prompt redirects, so it cannot name the cause.
+   */
+  private boolean isLateForOffer(OutboundMigration migration, BufferedMessage message) {
+    return migration.phase == Phase.OFFERED
+        && message.isOlderThan(MAX_WAIT_SHARE, time.getNowNanos(), 0, defaultTimeoutNanos)
+        && migration.cause != MoveCause.DRAIN
+        && !cluster.isMarkedDead(migration.targetSlot)
+        && !links.hasLastingStall(migration.targetSlot);
   }
 
   /**

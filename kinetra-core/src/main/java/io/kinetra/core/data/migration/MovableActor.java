@@ -57,6 +57,25 @@ public abstract class MovableActor extends Registration {
     return migration != null;
   }
 
+  /** Returns whether this actor has no move, or only prepares one that would lose nothing. */
+  public final boolean canPreemptMove() {
+    return migration == null
+        || (migration.phase == OutboundMigration.Phase.PREPARING
+            && migration.request.urgency() == HandOverRequest.Urgency.URGENT_OPTIONAL);
+  }
+
+  /**
+   * Returns the member to name in a redirect. A move's target is named only once it has confirmed,
+   * unless a further redirect by this node would take most of a request's timeout.
+   */
+  public final int selectRedirectSlot(int selfSlot) {
+    return migration != null
+            && migration.phase == OutboundMigration.Phase.OFFERED
+            && migration.request.urgency() == HandOverRequest.Urgency.URGENT_UNASKED
+        ? migration.targetSlot
+        : selfSlot;
+  }
+
   /**
    * Returns whether messages must go to {@link MigrationBuffers#tryBuffer}, although the actor
    * runs.

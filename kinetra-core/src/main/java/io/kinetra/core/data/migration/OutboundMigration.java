@@ -69,6 +69,12 @@ final class OutboundMigration {
   /** The part of {@link #bufferedBytes} that was accepted beyond the limits. */
   long overflowBytes;
 
+  /**
+   * The expected time in the network of a buffered request and its answer, which no clock of this
+   * node or the target counts. It never decreases.
+   */
+  long transitNanos;
+
   /** When the actor's messages began to be buffered. */
   long stopNanos;
 
@@ -167,7 +173,7 @@ final class OutboundMigration {
         messages.isEmpty()
             ? List.of()
             : messages.stream()
-                .map(message -> message.toMoved(nowNanos, defaultTimeoutNanos))
+                .map(message -> message.toMoved(nowNanos, transitNanos, defaultTimeoutNanos))
                 .toList());
   }
 

@@ -157,6 +157,17 @@ public final class OutboundMigrations extends DataComponent {
     startMove(migration, targetSlot, preparationTimeoutNanos);
   }
 
+  /**
+   * Starts a move for load without the round trip of a preparation. The caller must be probing
+   * {@code targetSlot} itself, and {@link MovableActor#canPreemptMove} must hold.
+   */
+  public void startUnpreparedMove(MovableActor actor, int targetSlot, HandOverRequest request) {
+    withdrawMove(actor);
+    OutboundMigration migration = new OutboundMigration(actor, MoveCause.LOAD, request);
+    addMove(migration, targetSlot);
+    addPrepared(migration);
+  }
+
   /** Like {@link #startMove} for each of {@code actors}; if one is postponed, all are. */
   public <T extends MovableActor> void startGroupMove(
       List<T> actors,
@@ -174,7 +185,7 @@ public final class OutboundMigrations extends DataComponent {
     }
   }
 
-  void startMove(OutboundMigration migration, int targetSlot, long preparationTimeoutNanos) {
+  private void addMove(OutboundMigration migration, int targetSlot) {
     MovableActor actor = migration.actor;
     if (actor.migration != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
@@ -182,6 +193,11 @@ public final class OutboundMigrations extends DataComponent {
     pending.add(migration, targetSlot);
     migration.rejectingSlots.addAll(
         pending.failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
+  }
+
+  void startMove(OutboundMigration migration, int targetSlot, long preparationTimeoutNanos) {
+    MovableActor actor = migration.actor;
+    addMove(migration, targetSlot);
     if (migration.cause != MoveCause.DRAIN) {
       // The wait below then also covers what this node has sent to the primary.
       outputs.addAnswer(actor.getKey(), cluster.getPrimary(actor.getKey()));
@@ -194,7 +210,13 @@ public final class OutboundMigrations extends DataComponent {
     boolean hasTarget = cluster.getView().isOccupied(targetSlot) && migration.needsTarget();
     migration.preparationCount = hasTarget ? 2 : 1;
     if (hasTarget) {
-      outputs.probeMember(targetSlot, () -> completePreparation(migration));
+      long startNanos = time.getNowNanos();
+      outputs.probeMember(
+          targetSlot,
+          () -> {
+            cluster.getRoundTrips().addSample(targetSlot, startNanos);
+            completePreparation(migration);
+          });
     }
     outputs.awaitEarlierOutput(actor.getKey(), () -> completePreparation(migration));
   }

@@ -1,5 +1,7 @@
 package io.kinetra.core.data.replica;
 
+import org.jspecify.annotations.Nullable;
+
 /** Tells whether a host's records get no timely ack from any holder, whichever they are. */
 final class AckDelayMeter {
   /** A request may wait for two acks, and its reply takes the same path. */
@@ -11,9 +13,6 @@ final class AckDelayMeter {
   /** From this part of the request timeout on, such a request times out. */
   private static final int OUTAGE_DIVISOR = 3;
 
-  /** Half of the 15 s for which S7 lets a name be unreachable; its move needs the rest. */
-  private static final long MIN_OUTAGE_NANOS = 7_000_000_000L;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private final long maxAckNanos;
@@ -24,8 +23,10 @@ final class AckDelayMeter {
   private long firstLateNanos = NEVER;
   private long lastLateNanos;
 
-  /** The first of the late acks since which all have taken {@link #outageAckNanos}. */
+  /** When the first piece or probe was sent since which all have taken {@link #outageAckNanos}. */
   private long outageStartNanos = NEVER;
+
+  private long lastRoundTripNanos;
 
   /** When the latest piece whose ack came sooner than that was sent. */
   private long usableSentNanos = Long.MIN_VALUE;
@@ -35,13 +36,20 @@ final class AckDelayMeter {
     outageAckNanos = requestTimeoutNanos / OUTAGE_DIVISOR;
   }
 
-  void addAck(long nowNanos, long sentNanos) {
-    if (nowNanos - sentNanos < outageAckNanos) {
+  /** Adds the round trip of a piece, or of a probe that keeps an outage measured without pieces. */
+  void addRoundTrip(long nowNanos, long sentNanos) {
+    long roundTripNanos = nowNanos - sentNanos;
+    if (roundTripNanos < outageAckNanos) {
       usableSentNanos = Math.max(usableSentNanos, sentNanos);
       outageStartNanos = NEVER;
     } else if (sentNanos > usableSentNanos) {
-      outageStartNanos = Math.min(outageStartNanos, nowNanos);
+      outageStartNanos = Math.min(outageStartNanos, sentNanos);
+      lastRoundTripNanos = roundTripNanos;
     }
+  }
+
+  void addAck(long nowNanos, long sentNanos) {
+    addRoundTrip(nowNanos, sentNanos);
     if (nowNanos - sentNanos <= maxAckNanos) {
       timelySentNanos = Math.max(timelySentNanos, sentNanos);
       firstLateNanos = NEVER;
@@ -60,9 +68,14 @@ final class AckDelayMeter {
     return firstLateNanos <= timeNanos;
   }
 
-  /** Returns whether the acks have long been so late that replicated requests time out. */
-  boolean isLastingOutage() {
-    return outageStartNanos != NEVER && lastLateNanos - outageStartNanos >= MIN_OUTAGE_NANOS;
+  /** Returns the present outage, in which replicated requests time out, or null. */
+  CopySender.@Nullable Outage findOutage() {
+    return outageStartNanos == NEVER ? null : new CopySender.Outage(outageStartNanos, lastRoundTripNanos);
+  }
+
+  /** Returns whether a host with this round trip is too slow to take a delayed host's actors. */
+  boolean isNearlyLate(long roundTripNanos) {
+    return roundTripNanos > maxAckNanos / 2;
   }
 
   boolean isLastinglyLate() {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that pair whole. It forgets everything at the end of a generation.
  */
 public final class CopySender extends DataComponent {
+  /** Every round trip to a holder since {@code startNanos} has been too slow for a request. */
+  public record Outage(long startNanos, long roundTripNanos) {}
+
   private final HostedCopies copies;
   private List<String> kindNames = List.of();
   long urgentCount;
@@ -122,14 +125,21 @@ public final class CopySender extends DataComponent {
     return changer != null && changer.getDelays().isLastinglyLate() && !isStoreOnly();
   }
 
-  /** Returns whether that delay has made replicated requests time out for several seconds. */
-  public boolean isDelayAnOutage() {
-    return changer != null && changer.getDelays().isLastingOutage();
+  /** Returns the outage if that delay makes replicated requests time out, or else null. */
+  public @Nullable Outage findOutage() {
+    return changer == null || !isDelayed() ? null : changer.getDelays().findOutage();
   }
 
-  /** Returns whether the latest record has had only late acks. */
+  /** Notes that a holder has just answered a probe from {@code sentNanos}. */
+  public void addProbeAnswer(long sentNanos) {
+    if (changer != null) {
+      changer.getDelays().addRoundTrip(time.getNowNanos(), sentNanos);
+    }
+  }
+
+  /** Returns whether the latest record has had only late acks, or all links are nearly so slow. */
   boolean hasLateAcks() {
-    return changer != null && changer.getDelays().isLate();
+    return changer != null && (changer.getDelays().isLate() || changer.getDelays().isNearlyLate(links.getCommonRoundTripNanos()));
   }
 
   /**

@@ -65,6 +65,8 @@ final class RouteChanges extends DataComponent {
     /** The flush that {@code oldSlot} has yet to answer, or 0. */
     long flushId;
 
+    long flushStartNanos;
+
     /** How often the oldest message has bounced or waited for a reachable member. */
     int attempt;
 
@@ -191,6 +193,9 @@ final class RouteChanges extends DataComponent {
     Call<?> request = requests.find(envelope.id());
     if (request != null) {
       request.slot = PendingRequests.NOT_IN_FLIGHT;
+      long remainingNanos =
+          envelope.timeoutMillis() == 0 ? request.timeoutNanos : envelope.timeoutMillis() * 1_000_000L;
+      cluster.getRoundTrips().addSample(slot, request.deadlineNanos - remainingNanos);
     }
     RouteChange change = findRouteChangeForBounce(slot, envelope);
     if (change == null) {
@@ -218,6 +223,7 @@ final class RouteChanges extends DataComponent {
     routes.handleFlushed(key, slot, flushId);
     RouteChange change = routeChanges.get(key);
     if (change != null && change.flushId == flushId && flushId != 0) {
+      cluster.getRoundTrips().addSample(slot, change.flushStartNanos);
       change.flushId = 0;
       scheduleRelease(change);
     }
@@ -323,6 +329,7 @@ final class RouteChanges extends DataComponent {
 
   private void requestFlush(RouteChange change) {
     change.flushId = routes.allocateId();
+    change.flushStartNanos = time.getNowNanos();
     sendFlush(change.key, change.oldSlot, change.flushId, true);
   }
 

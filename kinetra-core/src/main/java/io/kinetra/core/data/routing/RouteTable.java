@@ -33,6 +33,12 @@ final class RouteTable extends DataComponent {
   /** The same for a member that sheds load, whose answers wait in its queues. */
   private static final int SLOW_REMAINING_TIMEOUT_DIVISOR = 2;
 
+  /** An attempt also needs this many expected round trips, because slow ones vary widely. */
+  private static final int ROUND_TRIPS_PER_ATTEMPT = 3;
+
+  /** A request that has used at most this part of its timeout is sent like a new one. */
+  private static final int FRESH_TIMEOUT_DIVISOR = 8;
+
   /** The backoffs of fewer attempts add up to under 130 ms, so they explain no timeout. */
   private static final int MIN_BACKOFF_ATTEMPT_COUNT = 10;
 
@@ -354,10 +360,12 @@ final class RouteTable extends DataComponent {
 
   /** Returns how much of its timeout {@code request} needs for an attempt at {@code slot}. */
   long getMinRemainingNanos(Call<?> request, int slot) {
-    return request.timeoutNanos
-        / (cluster.isShedding(slot)
-            ? SLOW_REMAINING_TIMEOUT_DIVISOR
-            : MIN_REMAINING_TIMEOUT_DIVISOR);
+    int divisor =
+        cluster.isShedding(slot) ? SLOW_REMAINING_TIMEOUT_DIVISOR : MIN_REMAINING_TIMEOUT_DIVISOR;
+    long neededNanos = ROUND_TRIPS_PER_ATTEMPT * cluster.getRoundTrips().estimateNanos(slot);
+    return Math.max(
+        request.timeoutNanos / divisor,
+        Math.min(neededNanos, request.timeoutNanos - request.timeoutNanos / FRESH_TIMEOUT_DIVISOR));
   }
 
   /**

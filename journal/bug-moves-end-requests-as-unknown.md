@@ -1,0 +1,23 @@
+# A move ends requests as `unknown` (F83)
+
+**Found by** the seed search (`seed-74000004448`, `replicated-move-behind-routers`, `moves-on-crowded-machines`).
+
+**Causes,** from a log of each unknown request's steps:
+
+| Where the request lost its time | Now |
+|---|---|
+| Its caller sent it again with a third of its timeout, on a path whose round trip took longer | An attempt needs three expected round trips, unless the request is nearly new |
+| The source counted only the wait in its buffer, and not the ways there, to the target and back | Three expected round trips, at most 45% of the timeout, are added to its age, also in the offer |
+| It waited at the target for a slow claim, where nobody refused it | From wire version 7 the target refuses it at 60% of its timeout. The source's copy is at least as old, and is never delivered beyond 50% |
+| All links took 425 ms, and `DelayEvacuator` moved actors from the hosts whose acks had just passed 500 ms to those just below | A holder whose links all take 250 ms reports itself as delayed |
+
+`SlowRoundTrips` has the expected round trip. It times redirects, flushes and the probes of moves, since a link's acks miss the routers, retransmissions and queues: they showed 90 to 160 ms where a redirect took 1 s.
+
+**Wrong guesses.** Trusting other members' slow round trips once two machines show them left 8 of 40 seeds failing. Trusting them if the links' average is slow made one delayed host
+cost the requests that were redirected away from it; `CommonRoundTrip` ignores a single peer.
+
+**Limit.** A request that has left its caller is `unknown` whenever its answer takes longer than the rest of its timeout, whether or not its actor moves. An estimate cannot exclude that.
+
+**Tests.** `SlowMoveTest`, and the first two schedules in `scenarios/regressions`.
+
+**Cost.** Where round trips take over 50 ms, a move refuses requests sooner. Each ack updates one more average, which was not measured.
