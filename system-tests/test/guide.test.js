@@ -154,6 +154,23 @@ describe("while all nodes run", { concurrency: true }, () => {
     await page.close();
   });
 
+  test("tells a player of a rewind while on another page", async () => {
+    const page = await openPage(`${ORIGIN}/?match=rewound`);
+    await waitForFrame(page, "frame.you?.window > 0");
+    await page.reload();
+    await waitForFrame(page, "frame.you?.window > 0");
+    assert.equal(await page.isVisible("#rewind-notice"), false);
+
+    // The tab has last seen one rewind less than the match now has.
+    await page.goto(`${ORIGIN}/health/live`);
+    assert.equal(await page.evaluate(`sessionStorage.getItem("rewinds?match=rewound")`), "0");
+    await page.evaluate(`sessionStorage.setItem("rewinds?match=rewound", "-1")`);
+    await page.goto(`${ORIGIN}/?match=rewound`);
+
+    await page.locator("#rewind-notice").waitFor();
+    await page.close();
+  });
+
   test("reloads while the page's node is frozen", async () => {
     let isFrozen = false;
     const proxy = createServer(({ url, headers }, response) => {

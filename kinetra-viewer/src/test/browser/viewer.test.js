@@ -92,6 +92,20 @@ test("searches by actor and by node", async () => {
   await page.fill("#search-text", "4");
   await page.press("#search-text", "Enter");
   await waitForText("#chains", "node 4 crashes");
+  await page.waitForURL(/list=node/);
+  await enter("#search-text", "SESSION-17");
+  await waitForText("#subject-title", "Actor session-17 ");
+});
+
+test("stops the playback when it goes back", async () => {
+  await open("time=1000000000");
+  await enter("#search-text", "session-17");
+  await page.waitForURL(/actor=session-17/);
+  await page.click("#play");
+  await waitForText("#play", "Pause");
+  await page.goBack();
+  await waitForText("#subject-title", "Node 0");
+  assert.equal(await page.textContent("#play"), "Play");
 });
 
 test("chooses a suggestion with the arrow keys, even before it is shown", async () => {

@@ -3,6 +3,7 @@ package io.kinetra.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.admin.AdminClient;
@@ -164,6 +165,23 @@ public record ClusterClient(AdminClient admin, List<NodeAddress> seeds) {
     List<NodeAddress> addresses = new ArrayList<>();
     status.path("members").forEach(member -> addresses.add(getAddress(member)));
     return addresses;
+  }
+
+  /**
+   * Returns the address of the process whose core has {@code address}, as the host of an actor may
+   * be. An address that no member covers is returned unchanged.
+   */
+  static NodeAddress findProcess(JsonNode status, NodeAddress address) {
+    for (JsonNode member : status.path("members")) {
+      NodeAddress first = getAddress(member);
+      int offset = address.port() - first.port();
+      if (first.hasSameHost(address)
+          && offset >= 0
+          && offset < member.path("core_count").asInt() * Core.PORT_COUNT) {
+        return first;
+      }
+    }
+    return address;
   }
 
   /**

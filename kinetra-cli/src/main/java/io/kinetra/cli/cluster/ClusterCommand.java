@@ -153,7 +153,11 @@ public final class ClusterCommand {
           List<String> nodes)
       throws IOException {
     ClusterClient client = target.createClient();
-    for (NodeAddress address : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
+    for (NodeAddress named : nodes.stream().map(ClusterCommand::resolveNode).toList()) {
+      NodeAddress address =
+          ClusterClient.isReachable(client.queryNode(named, AdminCommands.WITHOUT_MEMBERS))
+              ? named
+              : ClusterClient.findProcess(client.findContact().status(), named);
       spec.commandLine().getErr().println("Draining " + address.toString());
       // An interrupted restart may have prepared the node to return.
       client.queryNodes(List.of(address), NodeCommand.CANCEL_RESTART, "");

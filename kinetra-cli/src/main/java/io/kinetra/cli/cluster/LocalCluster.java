@@ -6,6 +6,7 @@ import io.kinetra.cli.node.Settings;
 import io.kinetra.cli.support.ExitStatus;
 import io.kinetra.config.BadInputException;
 import io.kinetra.config.PrivateFiles;
+import io.kinetra.core.model.Core;
 import io.kinetra.gateway.GatewayConfig;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.node.process.FreePorts;
@@ -127,7 +128,7 @@ final class LocalCluster {
   /** Returns the index of {@code node}, which is an index or a {@code host:port}. */
   int findIndex(String node) {
     List<String> addresses = readAddresses();
-    int index = node.matches("\\d{1,3}") ? Integer.parseInt(node) : addresses.indexOf(node);
+    int index = node.matches("\\d{1,3}") ? Integer.parseInt(node) : findOwner(addresses, node);
     if (addresses.isEmpty()) {
       throw new BadInputException("no cluster has been started in " + getDirectory());
     } else if (index < 0 || index >= addresses.size()) {
@@ -140,6 +141,20 @@ final class LocalCluster {
               + addresses);
     }
     return index;
+  }
+
+  /** Returns the index of the process whose core has {@code coreAddress}, or -1. */
+  private int findOwner(List<String> addresses, String coreAddress) {
+    int coreCount = readCoreCount();
+    for (int index = 0; index < addresses.size(); index++) {
+      HostPort first = HostPort.parse(addresses.get(index));
+      for (int core = 0; core < coreCount; core++) {
+        if (coreAddress.equals(first.host() + ":" + (first.port() + core * Core.PORT_COUNT))) {
+          return index;
+        }
+      }
+    }
+    return -1;
   }
 
   Optional<ProcessHandle> findProcess(int index) throws IOException {

@@ -183,7 +183,10 @@ final class RestartCommand implements Callable<Integer> {
     List<NodeAddress> addresses =
         nodes.isEmpty()
             ? listRemainingNodes(client)
-            : nodes.stream().map(ClusterCommand::resolveNode).toList();
+            : nodes.stream()
+                .map(node -> ClusterClient.findProcess(contact, ClusterCommand.resolveNode(node)))
+                .distinct()
+                .toList();
     try {
       while (!addresses.isEmpty()) {
         for (NodeAddress address : sortNodes(client, watch, addresses)) {

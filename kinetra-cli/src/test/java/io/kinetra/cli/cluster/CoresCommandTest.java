@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.kinetra.cli.KinetraCommand;
 import io.kinetra.cli.support.ExitStatus;
+import io.kinetra.core.model.NodeAddress;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -42,6 +43,20 @@ class CoresCommandTest {
         .toList();
   }
 
+  private String findSecondCore(int index) throws Exception {
+    NodeAddress first =
+        NodeAddress.parse(
+            new ObjectMapper()
+                .readTree(runClusterCommand(ExitStatus.SUCCESS, "status --json"))
+                .path("members")
+                .valueStream()
+                .map(member -> member.path("address").asText())
+                .sorted()
+                .toList()
+                .get(index));
+    return first.withPort(first.port() + 2).toString();
+  }
+
   @Test
   void operatesANodeOfSeveralCoresAsOne() throws Exception {
     try {
@@ -62,7 +77,9 @@ class CoresCommandTest {
 
       assertThat(runClusterCommand(ExitStatus.BAD_INPUT, "restart --set=config.node.cores=64"))
           .contains("needs more ports");
-      runClusterCommand(ExitStatus.SUCCESS, "restart 1 --watch=0s --set=config.node.cores=2");
+      runClusterCommand(
+          ExitStatus.SUCCESS,
+          "restart " + findSecondCore(1) + " --watch=0s --set=config.node.cores=2");
       assertThat(listCoreCounts()).containsExactlyInAnyOrder(3, 2);
 
       Path later = directory.resolve("collected-later");
@@ -71,6 +88,10 @@ class CoresCommandTest {
       try (Stream<Path> paths = Files.walk(later)) {
         assertThat(paths.filter(path -> path.endsWith("core-2"))).hasSize(2);
       }
+
+      assertThat(runClusterCommand(ExitStatus.SUCCESS, "drain " + findSecondCore(1)))
+          .contains("has left the cluster");
+      assertThat(listCoreCounts()).containsExactly(3);
     } finally {
       runClusterCommand(ExitStatus.SUCCESS, "down");
     }

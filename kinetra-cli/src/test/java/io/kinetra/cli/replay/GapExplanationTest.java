@@ -103,7 +103,7 @@ class GapExplanationTest {
     }
     execute("replay", input, "--output", directory.resolve("trace"));
     assertThat(explainActors())
-        .contains("later events of its node are missing; the next owner was node 2")
+        .contains("later events of its node are missing; the next recorded owner was node 2")
         .doesNotContain("both run");
   }
 

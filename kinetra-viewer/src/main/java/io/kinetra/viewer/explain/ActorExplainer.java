@@ -201,10 +201,12 @@ public final class ActorExplainer {
       return ending + overlaps;
     }
     boolean isDuplicate = history.activations().indexOf(successor) < position;
+    // A replay can lack the recordings of a process that owned the name in between.
+    String nextOwner = Provenance.isReplay(index) ? "next recorded owner" : "next owner";
     return ending
         + (isDuplicate
             ? "; it was a duplicate, and the name stayed with node "
-            : "; the next owner was node ")
+            : "; the " + nextOwner + " was node ")
         + successor.host()
         + overlaps;
   }

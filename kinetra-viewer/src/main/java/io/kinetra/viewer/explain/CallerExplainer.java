@@ -125,7 +125,11 @@ final class CallerExplainer {
         .anyMatch(group -> group.outcome().result() == RequestResult.SENT)) {
       oneWaySteps.setEmptyValue("; their deliveries and drops are not traced");
     }
-    return describeTotals(story, false) + " and " + describeTotals(story, true) + oneWaySteps;
+    return describeTotals(story, false)
+        + " and "
+        + describeTotals(story, true)
+        + oneWaySteps
+        + "; the messages that the actors of a match send each other are not traced";
   }
 
   /** Returns text such as {@code 9 requests (7 ok, 2 refused)}. */

@@ -135,7 +135,9 @@ public final class NodeExplainer {
                 Step.Kind.LEASE,
                 "the lease of node " + node + " expires, so its actors may no longer run",
                 false));
-      } else if (processEnd != null && Records.readProcessEvent(processEnd) == ProcessEvent.CRASH) {
+      } else if (processEnd != null
+          && Records.readProcessEvent(processEnd) == ProcessEvent.CRASH
+          && processEnd.getTimeNanos() >= window.startNanos()) {
         addLastExpiry(history, processEnd.getTimeNanos());
       }
     }

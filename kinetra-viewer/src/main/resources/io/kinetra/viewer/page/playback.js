@@ -57,6 +57,8 @@ export function attachPlayback(store, events) {
     }
   });
 
+  addEventListener("popstate", () => setPlaying(false));
+
   const time = getElement("time", HTMLInputElement);
   time.addEventListener("focus", () => setPlaying(false));
   attachInput(time, (text) => store.jumpTo(parseTime(store.run, text)));

@@ -39,6 +39,7 @@ export function attachSearch(store) {
     createSuggestion(`Node ${node}`, store.run.addresses[node] ?? "", isExact, {
       node,
       actor: "",
+      ...(store.position.list === "actor" && { list: "node" }),
       nodes: String(node),
     });
 
@@ -61,14 +62,20 @@ export function attachSearch(store) {
       return;
     }
     const node = Number(/^\s*(?:node\s*)?(\d+)\s*$/i.exec(text)?.[1] ?? NaN);
+    const hasExactMatch = matches.some((match) => match.isExact);
     const choices = [
       ...(node < store.run.nodeCount ? [createNodeSuggestion(node, true)] : []),
       ...suggestAddresses(text.toLowerCase()),
       ...matches.map(({ name, activationCount, isExact }) =>
-        createSuggestion(name, formatCount(activationCount, "activation"), isExact, {
-          actor: name,
-          list: "actor",
-        }),
+        createSuggestion(
+          name,
+          formatCount(activationCount, "activation"),
+          isExact || (!hasExactMatch && name.toLowerCase() === text.toLowerCase()),
+          {
+            actor: name,
+            list: "actor",
+          },
+        ),
       ),
     ];
     const hint =

@@ -78,6 +78,29 @@ class ExplainerTest {
         .doesNotContain("waits for a quorum");
   }
 
+  @Test
+  void omitsTheLeaseOfAnEarlierProcess() throws IOException {
+    TraceIndex index =
+        SimulatedRun.run(
+            directory, "faults: [{at: 5s, type: crash, nodes: [3], restart_after: 100ms}]");
+    long crashNanos = HostHistory.read(index, 3).findProcessEnd(1_000_000_000L).getTimeNanos();
+    Interval nextProcess = new Interval(crashNanos + 100_000_000L, Long.MAX_VALUE);
+
+    assertThat(explainNode(index, 3)).contains("the last lease of the crashed process");
+    assertThat(
+            Chain.format(NodeExplainer.explain(index, index.readOverview(), 3, nextProcess), null))
+        .contains("node 3 joins")
+        .doesNotContain("the last lease of the crashed process");
+  }
+
+  @Test
+  void saysThatItsTotalsLackTheMessagesOfMatches() throws IOException {
+    TraceIndex index = SimulatedRun.run(directory, "");
+
+    assertThat(explainActor(index, findActorOfNode3(index).name()))
+        .containsPattern("Callers of .* one-way messages.* of a match .* are not traced");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

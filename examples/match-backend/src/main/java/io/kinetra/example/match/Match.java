@@ -37,12 +37,15 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
   private static final Duration TICK_PERIOD =
       Duration.ofSeconds(1).dividedBy(Arena.TICKS_PER_SECOND);
 
+  private static final Duration SAVE_RETRY_DELAY = Duration.ofMillis(200);
+
   /** Bounds what {@link #onStateLoss} takes back while the database works. */
   private static final int SAVE_INTERVAL_TICK_COUNT = 5 * Arena.TICKS_PER_SECOND;
 
   private int startTick;
   private int saveTick;
   private boolean isSaving;
+  private boolean isAwaitingPayout;
 
   /** After a greater failure, such as a power cut, players prefer a rewound match to none. */
   @Override
@@ -88,8 +91,20 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
         scores);
   }
 
+  /** No frame leaves before the payout is saved, so players would miss the ticks until then. */
+  private void pauseUntilSaved(DurableContext<Arena, Command, Frame> context) {
+    isAwaitingPayout = true;
+    context.saveInBackground(
+        failure -> {
+          isAwaitingPayout = failure.isPresent();
+          if (isAwaitingPayout) {
+            context.schedule(SAVE_RETRY_DELAY, () -> pauseUntilSaved(context));
+          }
+        });
+  }
+
   private void runTick(DurableContext<Arena, Command, Frame> context) {
-    if (context.getState().players().isEmpty()) {
+    if (isAwaitingPayout || context.getState().players().isEmpty()) {
       return;
     }
     boolean wasPlaying = context.getState().result().isEmpty();
@@ -97,6 +112,7 @@ public final class Match implements DurableActor<Arena, Command, Frame> {
     context.replicate(arena);
     if (wasPlaying && !arena.result().isEmpty()) {
       payPlayers(context, arena);
+      pauseUntilSaved(context);
     }
     context.publish(new Frame(arena, startTick));
     if (!isSaving && arena.tick() - saveTick >= SAVE_INTERVAL_TICK_COUNT) {

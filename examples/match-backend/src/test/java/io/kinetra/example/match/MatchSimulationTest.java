@@ -185,6 +185,31 @@ class MatchSimulationTest {
   }
 
   @SimulationTest(seedCount = 1)
+  void showsTheResultAndKeepsEverySeatAfterAStoreOutageAtTheEndOfAGame(SimulationRun run) {
+    InterruptibleStore store = new InterruptibleStore();
+    SimulatedCluster cluster =
+        run.startCluster(
+            3, new MatchApplication(store), builder -> builder.addStartTask(this::play));
+    cluster.runUntil(
+        "the last second",
+        Duration.ofSeconds(200),
+        () -> highestSeenTick > Arena.GAME_TICK_COUNT - Arena.TICKS_PER_SECOND);
+
+    store.isDown = true;
+    cluster.runFor(Duration.ofSeconds(30));
+    store.isDown = false;
+    cluster.runUntil(
+        "the next frame", Duration.ofSeconds(10), () -> highestSeenTick >= Arena.GAME_TICK_COUNT);
+
+    Arena arena = showMatch(cluster, 0).value().arena();
+    assertThat(arena.tick()).isLessThan(Arena.GAME_TICK_COUNT + 2 * Arena.TICKS_PER_SECOND);
+    assertThat(arena.result()).hasSize(3);
+    assertThat(arena.players()).hasSize(3);
+    assertThat(showMatch(cluster.runFor(Duration.ofSeconds(12)), 0).value().arena().tick())
+        .isGreaterThan(Arena.ROUND_TICK_COUNT);
+  }
+
+  @SimulationTest(seedCount = 1)
   void keepsTheResultThroughACrashAndBeginsAnotherGame(SimulationRun run) {
     SimulatedCluster cluster = startCluster(run).runFor(Duration.ofSeconds(185));
     Outcome.Ok<Frame> result = showMatch(cluster, 0);

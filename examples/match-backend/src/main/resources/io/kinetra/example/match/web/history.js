@@ -4,10 +4,11 @@ import { getElement } from "./board.js";
 /** @import { Frame } from "./board.js" */
 
 const NOTICE_DURATION_MS = 15_000;
-/** The tab remembers its seat while it shows another page. */
+/** The tab remembers its seat and the rewinds while it shows another page. */
 const SEAT_KEY = `seat${location.search}`;
+const REWIND_KEY = `rewinds${location.search}`;
 
-let rewindCount = Infinity;
+let rewindCount = Number(sessionStorage.getItem(REWIND_KEY) ?? Infinity);
 /** Whether the player's seat has had a steering window. A new seat has none. */
 let hasSteered = sessionStorage.getItem(SEAT_KEY) === "true";
 
@@ -26,7 +27,10 @@ export function checkHistory({ arena, you }) {
   } else if (hasSteered && !isSteering) {
     showNotice("seat-notice");
   }
-  rewindCount = arena.rewindCount;
+  if (rewindCount !== arena.rewindCount) {
+    rewindCount = arena.rewindCount;
+    sessionStorage.setItem(REWIND_KEY, String(rewindCount));
+  }
   if (hasSteered !== isSteering) {
     hasSteered = isSteering;
     sessionStorage.setItem(SEAT_KEY, String(isSteering));
