@@ -29,6 +29,10 @@ and only an exception writes that version. The delay doubles from 1 s to a minut
 The count is the epoch of a watermark, whose id derives from the stream and the sequence. A field in the stream would have been unreadable for 0.4.0, and the executor does not know the wire version.
 One count for the actor would have fitted the checkpoint's flags, but delayed the refunds of other streams.
 
+The generated test then showed that the old delay starved refunds: after any exception, every restored refusal waited for the next full second, and an activation that other messages fail
+rarely lived from then until the answer. That delay is gone. A second watermark pauses these callbacks until the next second only after one of them has thrown (`refundsWithoutADelayIfOnlyOtherMessagesThrow`).
+Messages to the actor itself still wait for the full second.
+
 `backsOffFurtherWhileARefundKeepsThrowing` was the expected failure. **Cost:** one more encoding for each refusal of a restored message, and one write for each such exception.
 
 ## A cycle of full outboxes

@@ -21,6 +21,9 @@ final class DeliveryBackoff {
   private static final int FAILURES_BEFORE_REPORT = 3;
   private static final int RETENTION_SECONDS = 180;
 
+  /** Its watermark limits the actor to one such exception a second, however many streams fail. */
+  private static final long ALL_STREAMS_ID = -1;
+
   private final Activation<?, ?> activation;
   private final DurableState<?> state;
 
@@ -31,9 +34,11 @@ final class DeliveryBackoff {
 
   /** Counts the round that has ended, and reports a receiver that keeps failing. */
   long computeRoundDelayMillis(OutboxStream stream) {
+    long callbackDelayMillis = stream.isCallbackDelayed ? getCallbackDelayMillis(stream) : 0;
+    stream.isCallbackDelayed = false;
     if (stream.failure == null) {
       return Math.max(
-          getCallbackDelayMillis(stream),
+          callbackDelayMillis,
           computeBackoff(stream.retryCount++, MIN_RETRY_MILLIS, MAX_RETRY_MILLIS));
     }
     stream.retryCount = 0;
@@ -56,28 +61,42 @@ final class DeliveryBackoff {
 
   /** Returns how long {@code onDeliveryFailure} must still wait for the first message, or 0. */
   long getCallbackDelayMillis(OutboxStream stream) {
-    InputSessions.Watermark attempts = state.findWatermark(computeId(stream));
+    return stream.messages.isEmpty() || !stream.messages.element().isRestored()
+        ? 0
+        : Math.max(
+            getRemainingMillis(computeId(stream), MAX_FAILURE_MILLIS),
+            getRemainingMillis(ALL_STREAMS_ID, MAX_RETRY_MILLIS));
+  }
+
+  private long getRemainingMillis(long id, long maxMillis) {
+    InputSessions.Watermark attempts = state.findWatermark(id);
     if (attempts == null) {
       return 0;
     }
     long ageMillis =
         activation.getWallTime().toEpochMilli()
             - TimeUnit.SECONDS.toMillis(attempts.expirySeconds() - RETENTION_SECONDS);
-    long delayMillis = computeBackoff(attempts.epoch(), MIN_FAILURE_MILLIS, MAX_FAILURE_MILLIS);
+    long delayMillis = computeBackoff(attempts.epoch(), MIN_FAILURE_MILLIS, maxMillis);
     // A clock that is far behind the previous host's must not add its offset.
-    return ageMillis < -MAX_FAILURE_MILLIS ? 0 : Math.max(0, delayMillis - ageMillis);
+    return ageMillis < -maxMillis ? 0 : Math.max(0, delayMillis - ageMillis);
   }
 
   /** Makes an exception of the running step save one more attempt for the first message. */
   void prepareCallback(OutboxStream stream, StateWriter writer) {
     long id = computeId(stream);
+    addAttempt(id);
+    addAttempt(ALL_STREAMS_ID);
+    state.markStreamsChanged();
+    writer.keepCurrentVersion();
+    state.getSessions().removeWatermark(id);
+    state.getSessions().removeWatermark(ALL_STREAMS_ID);
+  }
+
+  private void addAttempt(long id) {
     InputSessions.Watermark attempts = state.findWatermark(id);
     state.tryAdvanceEpoch(
         new StreamStamp(id, attempts == null ? 1 : attempts.epoch() + 1, RETENTION_SECONDS),
         activation.getWallTime().getEpochSecond());
-    state.markStreamsChanged();
-    writer.keepCurrentVersion();
-    state.getSessions().removeWatermark(id);
   }
 
   private static long computeId(OutboxStream stream) {

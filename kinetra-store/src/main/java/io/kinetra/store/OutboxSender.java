@@ -58,7 +58,9 @@ final class OutboxSender {
   /** How long the messages that have started the actor wait for its restored streams. */
   private static final long START_TIMEOUT_MILLIS = 200;
 
-  /** At most one activation in each such interval of the wall clock can fail on its own outbox. */
+  /**
+   * At most one activation in each such interval of the wall clock can fail on a message to itself.
+   */
   private static final long FAILURE_INTERVAL_MILLIS = 1_000;
 
   private static final byte[] NO_PAYLOAD = {};
@@ -86,9 +88,7 @@ final class OutboxSender {
   /** Whether that round has confirmed a message, or found that a session has ended. */
   private boolean hasProgress;
 
-  /** Whether the restored messages may not yet run one of this actor's own callbacks. */
-  private boolean areCallbacksDelayed;
-
+  /** The restored streams to this actor itself, which may have failed its previous activation. */
   private final List<OutboxStream> delayedStreams = new ArrayList<>(0);
 
   /** Set while the actor's stop waits for the outbox. */
@@ -127,11 +127,10 @@ final class OutboxSender {
 
   /**
    * The previous activation may have failed. If a message caused that, the next may too, so the
-   * streams go first. If the outbox did, not every message may repeat that. The wall clock ends
-   * that delay, so that it also ends for an actor whose activations are all shorter.
+   * streams go first. If a message to itself did, not every message may repeat that. The wall clock
+   * ends that delay, so that it also ends for an actor whose activations are all shorter.
    */
   private void resumeAfterFailure() {
-    areCallbacksDelayed = true;
     long nowMillis = activation.getWallTime().toEpochMilli();
     scheduleStep(
         FAILURE_INTERVAL_MILLIS - Math.floorMod(nowMillis, FAILURE_INTERVAL_MILLIS),
@@ -266,7 +265,6 @@ final class OutboxSender {
   }
 
   private void startDelayedStreams() {
-    areCallbacksDelayed = false;
     List<OutboxStream> streams = List.copyOf(delayedStreams);
     delayedStreams.clear();
     streams.forEach(this::startRound);
@@ -411,7 +409,7 @@ final class OutboxSender {
       stream.failure = isFailure ? outcome.toString() : stream.failure;
     }
     if (stream.isWaiting && stream.pendingCount == 0) {
-      scheduleRound(stream);
+      scheduleStep(backoff.computeRoundDelayMillis(stream), () -> startRound(stream));
     } else if (header.type() != InputHeader.Type.CLOSE) {
       sendNext(stream);
     }
@@ -467,12 +465,9 @@ final class OutboxSender {
 
   /** Returns true if a later round must ask for the outcome of the first message again. */
   private boolean tryDelayCallback(OutboxStream stream) {
-    boolean isDelayed =
-        areCallbacksDelayed && !stream.messages.isEmpty() && stream.messages.element().isRestored();
-    stream.isCallbackDelayed |= isDelayed;
-    isDelayed |= backoff.getCallbackDelayMillis(stream) > 0;
-    stream.isWaiting |= isDelayed;
-    return isDelayed;
+    stream.isCallbackDelayed = backoff.getCallbackDelayMillis(stream) > 0;
+    stream.isWaiting |= stream.isCallbackDelayed;
+    return stream.isCallbackDelayed;
   }
 
   private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
@@ -517,14 +512,6 @@ final class OutboxSender {
             message.schema().getSchema(),
             failure));
     isReportingFailure = false;
-  }
-
-  private void scheduleRound(OutboxStream stream) {
-    if (stream.isCallbackDelayed && areCallbacksDelayed) {
-      delayedStreams.add(stream);
-      return;
-    }
-    scheduleStep(backoff.computeRoundDelayMillis(stream), () -> startRound(stream));
   }
 
   private void startRound(OutboxStream stream) {

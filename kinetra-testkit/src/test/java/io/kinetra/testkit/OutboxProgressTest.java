@@ -144,6 +144,41 @@ class OutboxProgressTest {
     assertThat(callbackCount).isOne();
   }
 
+  /** Each activation is shorter than a round trip, or ends at the same phase of a second. */
+  @ParameterizedTest(name = "isReplicated={0}, intervalMillis={1}")
+  @CsvSource({"false, 1", "true, 1", "false, 100", "true, 100"})
+  void refundsWithoutADelayIfOnlyOtherMessagesThrow(boolean isReplicated, int intervalMillis) {
+    start(isReplicated);
+    actors.deliveryFailureScript = context -> callbackCount++;
+    actors.tell("shop", createSender("ann", createRefusal(), 5), THROW);
+
+    tellRepeatedly("shop", THROW, intervalMillis, 2);
+
+    assertThat(callbackCount).isEqualTo(5);
+  }
+
+  @Test
+  void failsOnceASecondIfTheRefundsOfManyStreamsThrow() {
+    start(false);
+    actors.deliveryFailureScript =
+        context -> {
+          callbackCount++;
+          THROW.accept(context);
+        };
+    long refusal = actors.createMessage(createRefusal());
+    actors.tell(
+        "shop",
+        context -> {
+          for (int index = 0; index < 50; index++) {
+            context.tellDurably(actors.kind.getRef("r" + index), refusal);
+          }
+        });
+
+    tellRepeatedly("shop", context -> {}, 10, 5);
+
+    assertThat(callbackCount).isBetween(2, 8);
+  }
+
   @Test
   void deliversToOtherReceiversWhileARefundThrows() {
     start(false);
