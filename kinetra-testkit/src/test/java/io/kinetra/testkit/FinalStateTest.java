@@ -7,13 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.Outcome;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.data.ledger.FinalState;
+import io.kinetra.scenario.DiskState;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The states that a full stop leaves in the data directories, because the store is down. */
 class FinalStateTest {
@@ -267,11 +269,49 @@ class FinalStateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a drain does not pass the state of a stopped actor on, and waits for its row",
-      withExceptions = AssertionError.class)
   void drainsANodeWithAStoppedActorWhileTheStoreIsDown() {
     drainNodeInOutage(context -> context.stop());
+  }
+
+  /** Every node is drained twice, so each state passes through successors that only finish it. */
+  @ParameterizedTest(name = "isForced={0} hasFailed={1}")
+  @CsvSource({"true,false", "false,false", "true,true"})
+  void keepsTheStatesOfEndedActorsThroughARollingRestartWithoutTheStore(
+      boolean isForced, boolean hasFailed) {
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 4))) {
+      cluster = started;
+      names = counters.startCounters(20);
+      counters.runSeconds(1);
+      counters.store.isDown = true;
+      names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+      ReplicatedCluster.Script lastScript =
+          context -> {
+            if (hasFailed) {
+              throw new IllegalStateException("the script fails");
+            }
+            context.stop();
+          };
+      names.forEach(name -> counters.tryAsk(name, lastScript));
+      counters.hostsByName.clear();
+      counters.runSeconds(8);
+
+      for (int step = 0; step < 8; step++) {
+        int node = step % 4;
+        if (isForced) {
+          cluster.forceLeave(node);
+        } else {
+          cluster.leave(node);
+        }
+        awaitExit(node);
+        cluster.restart(DiskState.EMPTY, node);
+        counters.runSeconds(10);
+      }
+      counters.store.isDown = false;
+      counters.runSeconds(10);
+
+      assertThat(counters.hostsByName).as("the names that have run again").isEmpty();
+      assertStates(2);
+    }
   }
 
   private void drainNodeInOutage(ReplicatedCluster.Script lastScript) {

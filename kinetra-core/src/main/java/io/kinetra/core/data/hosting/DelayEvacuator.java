@@ -133,7 +133,8 @@ final class DelayEvacuator extends DataComponent {
         if (isOutage) {
           runtime.outbound.startUnpreparedMove(actor, slot, OUTAGE_REQUEST);
         } else {
-          runtime.outbound.startMove(actor, slot, MoveCause.LOAD, REQUEST, TIMEOUT_NANOS, result -> {});
+          runtime.outbound.startMove(
+              actor, slot, MoveCause.LOAD, REQUEST, TIMEOUT_NANOS, result -> {});
         }
       }
     }

@@ -5,6 +5,7 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.StateTypes;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.ClusterContext;
@@ -178,6 +179,15 @@ final class HostedKinds implements ActorHost, AnchorSource {
   @Override
   public @Nullable ReplicaRecord tryTakeFailedReplica(MovableActor actor) {
     return runtime.replicas.tryStartRestart(actor);
+  }
+
+  @Override
+  public byte @Nullable [] tryTakeFinishedState(MovableActor actor) {
+    ReplicaRecord record = runtime.replicas.tryStartLateMove(actor);
+    return record == null
+        ? null
+        : MovedStates.encodeContent(
+            new MovedStates.Content(null, StateTypes.NONE, record, new byte[0], new byte[0]));
   }
 
   @Override

@@ -54,7 +54,7 @@ final class Replica implements RowClient.Listener {
 
   private long version;
   private boolean isUrgent;
-  private int groupHash;
+  int groupHash;
 
   // Sequences of this activation's records.
   private long stateSequence = 1;
@@ -75,7 +75,7 @@ final class Replica implements RowClient.Listener {
   private boolean hasServed;
   private boolean isEnded;
   private boolean isFinished;
-  private Runnable closeListener = () -> {};
+  Runnable closeListener = () -> {};
 
   Replica(
       Replicas owner,
@@ -146,10 +146,6 @@ final class Replica implements RowClient.Listener {
     advance();
   }
 
-  int getGroupHash() {
-    return groupHash;
-  }
-
   void setGroupHash(int hash) {
     groupHash = hash;
     advance();
@@ -163,10 +159,6 @@ final class Replica implements RowClient.Listener {
     changes.clear();
     restoreCall = null;
     advance();
-  }
-
-  void setCloseListener(Runnable listener) {
-    closeListener = listener;
   }
 
   /** Ends all work, because the name is lost, and returns {@link #findRemnant}. */
@@ -198,11 +190,18 @@ final class Replica implements RowClient.Listener {
 
   /** Returns the record for a successor, or null if the state must pass through the store. */
   @Nullable ReplicaRecord tryStartMove() {
-    if (!canSuccessorBypassStore()) {
+    if (!canSuccessorBypassStore() && !(canSuccessorFinish() && owner.canMoveFinishedStates())) {
       return null;
     }
     setPhase(Phase.MOVING);
     return createRecord();
+  }
+
+  /** Such a successor confirms nothing by copies, so a write of this activation may be pending. */
+  private boolean canSuccessorFinish() {
+    boolean isCopied = phase == Phase.SERVING && !hasRival && !records.isRefused();
+    boolean isChecked = decision == null && (originCheck == null || !originCheck.needsClaimCheck());
+    return isCopied && isChecked && createHeader().use() == Use.FINISH;
   }
 
   /** The same for a failed activation. If its successor never starts, the copies only finish it. */

@@ -16,6 +16,7 @@ import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.Verdict;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.ArrayPool;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.data.AcceptanceTracker;
@@ -193,7 +194,7 @@ public final class Replicas extends DataComponent {
   /** Returns a number that the actors of one anchor share. */
   public int getGroupHash(MovableActor actor) {
     Replica replica = find(actor);
-    return replica == null ? 0 : replica.getGroupHash();
+    return replica == null ? 0 : replica.groupHash;
   }
 
   /** Sets what keeps the state of an actor that has moved, until its successor has copies. */
@@ -222,6 +223,21 @@ public final class Replicas extends DataComponent {
   public @Nullable ReplicaRecord tryStartRestart(MovableActor actor) {
     Replica replica = find(actor);
     return replica == null ? null : replica.tryStartRestart();
+  }
+
+  /** Like {@link #tryStartMove} after the {@link #handleEnd} of an actor that has finished. */
+  public @Nullable ReplicaRecord tryStartLateMove(MovableActor actor) {
+    Replica replica = find(actor);
+    ReplicaRecord record = tryStartMove(actor);
+    if (replica != null && record != null) {
+      replica.advance();
+    }
+    return record;
+  }
+
+  /** Release 0.4.0 would pass the empty state of such a move to its actor. */
+  boolean canMoveFinishedStates() {
+    return cluster.getView().getWireVersion() >= WireVersions.V7;
   }
 
   public void handleSourceRelease(MovedReleased message) {
@@ -261,7 +277,7 @@ public final class Replicas extends DataComponent {
     if (replica == null) {
       listener.run();
     } else {
-      replica.setCloseListener(listener);
+      replica.closeListener = listener;
     }
   }
 

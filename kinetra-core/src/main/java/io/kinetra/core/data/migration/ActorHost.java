@@ -57,6 +57,12 @@ public interface ActorHost {
    */
   @Nullable ReplicaRecord tryTakeFailedReplica(MovableActor actor);
 
+  /**
+   * Returns a state with which a successor completes the row of the ended {@code actor}, or null if
+   * only this node can. The actor's final writes then no longer include that row.
+   */
+  byte @Nullable [] tryTakeFinishedState(MovableActor actor);
+
   /** Returns whether effects that actors started as they ended are waiting for their turn. */
   boolean hasWaitingFinalEffect();
 

@@ -341,6 +341,8 @@ public final class Drain extends DataComponent {
         pass.immovableCount++;
       } else if (actor.isRunning() && !actor.isInTransit()) {
         batch.add(actor);
+      } else if (!hosts.isEveryMemberDraining()) {
+        outbound.tryMoveFinishedState(actor);
       }
     }
     boolean grantsGrace = !isClusterStopping() && !isHeapLow;

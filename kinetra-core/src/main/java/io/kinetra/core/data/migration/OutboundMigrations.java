@@ -336,6 +336,22 @@ public final class OutboundMigrations extends DataComponent {
         });
   }
 
+  /** Passes the state of an ended replicated actor on, if its row waits for the store. */
+  void tryMoveFinishedState(MovableActor actor) {
+    OutboundMigration migration = actor.migration;
+    if (migration != null
+        && migration.phase == Phase.STOPPED
+        && migration.isAwaitingRow
+        && migration.needsTarget()
+        && !migration.isLocal()
+        && !host.isStoreResponsive()
+        && targets.selectTarget(migration) >= 0) {
+      migration.state = host.tryTakeFinishedState(actor);
+      migration.isAwaitingRow = migration.state == null;
+      migration.isOverdue &= migration.state == null;
+    }
+  }
+
   /** Spares a message to a failed replicated actor the wait for the store. */
   private void prepareRestart(OutboundMigration migration, BufferedMessage message) {
     if (migration.phase == Phase.STOPPED

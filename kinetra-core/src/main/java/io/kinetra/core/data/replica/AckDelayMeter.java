@@ -70,7 +70,9 @@ final class AckDelayMeter {
 
   /** Returns the present outage, in which replicated requests time out, or null. */
   CopySender.@Nullable Outage findOutage() {
-    return outageStartNanos == NEVER ? null : new CopySender.Outage(outageStartNanos, lastRoundTripNanos);
+    return outageStartNanos == NEVER
+        ? null
+        : new CopySender.Outage(outageStartNanos, lastRoundTripNanos);
   }
 
   /** Returns whether a host with this round trip is too slow to take a delayed host's actors. */

@@ -139,7 +139,9 @@ public final class CopySender extends DataComponent {
 
   /** Returns whether the latest record has had only late acks, or all links are nearly so slow. */
   boolean hasLateAcks() {
-    return changer != null && (changer.getDelays().isLate() || changer.getDelays().isNearlyLate(links.getCommonRoundTripNanos()));
+    return changer != null
+        && (changer.getDelays().isLate()
+            || changer.getDelays().isNearlyLate(links.getCommonRoundTripNanos()));
   }
 
   /**

@@ -194,7 +194,9 @@ final class RouteChanges extends DataComponent {
     if (request != null) {
       request.slot = PendingRequests.NOT_IN_FLIGHT;
       long remainingNanos =
-          envelope.timeoutMillis() == 0 ? request.timeoutNanos : envelope.timeoutMillis() * 1_000_000L;
+          envelope.timeoutMillis() == 0
+              ? request.timeoutNanos
+              : envelope.timeoutMillis() * 1_000_000L;
       cluster.getRoundTrips().addSample(slot, request.deadlineNanos - remainingNanos);
     }
     RouteChange change = findRouteChangeForBounce(slot, envelope);
