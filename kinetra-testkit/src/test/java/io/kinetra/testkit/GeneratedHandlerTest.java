@@ -24,6 +24,7 @@ class GeneratedHandlerTest {
   private static final int NODE_COUNT = 4;
   private static final int REQUEST_COUNT = 300;
   private static final int FAILING_SENDER_COUNT = 3;
+  private static final int STOP_ROUND_COUNT = 4;
 
   private final FailingStore store = new FailingStore();
   private final BitSet savedIds = new BitSet();
@@ -34,13 +35,9 @@ class GeneratedHandlerTest {
 
   @SimulationTest(seedCount = 24)
   void takesEachEffectOnceAndNoneOfACallbackThatThrows(SimulationRun run) {
-    random = run.getRandom();
     boolean isReplicated = run.getSeed() % 2 == 0;
     hasCrashes = run.getSeed() % 4 >= 2;
-    handlers = new GeneratedHandlers(random, isReplicated, hasCrashes);
-    run.allowApplicationFailures();
-    cluster = run.startCluster(NODE_COUNT, store, handlers).runFor(Duration.ofSeconds(5));
-    cluster.create(0, handlers.observer.getRef("o"), Placement.LOCAL);
+    startCluster(run);
 
     // Replication covers one crash in a minute.
     int faultInterval = isReplicated && hasCrashes ? REQUEST_COUNT : REQUEST_COUNT / 3;
@@ -50,6 +47,18 @@ class GeneratedHandlerTest {
         injectFault();
       }
     }
+    checkEffects(REQUEST_COUNT);
+  }
+
+  private void startCluster(SimulationRun run) {
+    random = run.getRandom();
+    handlers = new GeneratedHandlers(random, run.getSeed() % 2 == 0, hasCrashes);
+    run.allowApplicationFailures();
+    cluster = run.startCluster(NODE_COUNT, store, handlers).runFor(Duration.ofSeconds(5));
+    cluster.create(0, handlers.observer.getRef("o"), Placement.LOCAL);
+  }
+
+  private void checkEffects(int minSavedCount) {
     store.failingSaveName = null;
     cluster.runFor(Duration.ofSeconds(15));
     handlers.isQuiet = true;
@@ -58,18 +67,14 @@ class GeneratedHandlerTest {
     assertThat(handlers.expectedMoves).doesNotContainValue(true);
     readSavedIds();
     assertThat(handlers.violations).isEmpty();
-    assertThat(savedIds.cardinality()).isGreaterThan(REQUEST_COUNT);
+    assertThat(savedIds.cardinality()).isGreaterThan(minSavedCount);
     handlers.programs.forEach(this::checkProgram);
   }
 
   /** Each sender fails ten times a second, from the moment of its durable messages. */
   @SimulationTest(seedCount = 8)
   void deliversDurableMessagesDuringFrequentExceptions(SimulationRun run) {
-    random = run.getRandom();
-    handlers = new GeneratedHandlers(random, run.getSeed() % 2 == 0, hasCrashes);
-    run.allowApplicationFailures();
-    cluster = run.startCluster(NODE_COUNT, store, handlers).runFor(Duration.ofSeconds(5));
-    cluster.create(0, handlers.observer.getRef("o"), Placement.LOCAL);
+    startCluster(run);
 
     for (int index = 0; index < FAILING_SENDER_COUNT; index++) {
       ActorRef<Long, long[]> target =
@@ -90,6 +95,88 @@ class GeneratedHandlerTest {
             .as("whether %s has run, which %s sends", message, sender)
             .isEqualTo(hasCompleteAttempt(sender));
       }
+    }
+  }
+
+  /** Generated programs meet the moments of a stop that random timing rarely hits. */
+  @SimulationTest(seedCount = 8)
+  void takesEachEffectOnceAroundAStop(SimulationRun run) {
+    startCluster(run);
+
+    for (int count = 0; count < STOP_ROUND_COUNT; count++) {
+      refuseDuringTheWriteOfAStop(selectName());
+      startAStoppedActorForItsReminder(selectName());
+      moveAStoppedActorAfterARead(random.nextInt(GeneratedHandlers.ACTOR_COUNT));
+    }
+
+    checkEffects(3 * STOP_ROUND_COUNT);
+  }
+
+  private Program generateProgram(Trigger trigger, int throwCount) {
+    Program program = handlers.generateProgram(trigger, GeneratedHandlers.MAX_DEPTH);
+    program.throwCount = throwCount;
+    return program;
+  }
+
+  private void tellProgram(String name, Program program) {
+    cluster.execute(0, system -> system.tell(handlers.kind.getRef(name), (long) program.id));
+  }
+
+  private void refuseDuringTheWriteOfAStop(String name) {
+    Program refused = generateProgram(Trigger.REFUSED_MESSAGE, 1);
+    Program sender = generateProgram(Trigger.REQUEST, 0);
+    handlers.addStep(sender, Action.DEFER, refused);
+    Program stopper = generateProgram(Trigger.REQUEST, 0);
+    handlers.addStep(stopper, Action.STOP, null);
+    // A generated onStart can throw or stop, so that the request is not handled.
+    boolean[] hasFailed = {false};
+    cluster.execute(
+        0,
+        system ->
+            system.ask(
+                handlers.kind.getRef(name),
+                (long) sender.id,
+                outcome -> hasFailed[0] = !(outcome instanceof Outcome.Ok)));
+    cluster.runUntil(
+        "the refusal",
+        Duration.ofSeconds(90),
+        () -> handlers.lastRefusedMessage == refused || hasFailed[0]);
+    store.failingSaveName = name;
+    tellProgram(name, stopper);
+    cluster.runFor(Duration.ofMillis(random.nextInt(200)));
+    store.failingSaveName = null;
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  /**
+   * A receiver that throws keeps the stopped actor running, and its start replaces the reminder.
+   */
+  private void startAStoppedActorForItsReminder(String name) {
+    Program stopper = generateProgram(Trigger.REQUEST, 0);
+    handlers.addStep(stopper, Action.DEFER, generateProgram(Trigger.DURABLE_MESSAGE, 8));
+    handlers.addStep(stopper, Action.DEFER, generateProgram(Trigger.REMINDER, 0), 998);
+    handlers.addStep(stopper, Action.STOP, null);
+    Program start = generateProgram(Trigger.START, 0);
+    handlers.addStep(start, Action.DEFER, generateProgram(Trigger.REMINDER, 0), 500);
+    tellProgram(name, stopper);
+    cluster.runFor(Duration.ofMillis(200));
+    handlers.nextStartPrograms.put(name, start);
+    cluster.runFor(Duration.ofSeconds(20));
+  }
+
+  private void moveAStoppedActorAfterARead(int actorIndex) {
+    Program stopper = generateProgram(Trigger.DURABLE_MESSAGE, 0);
+    handlers.addStep(stopper, Action.STOP, null);
+    Program sender = generateProgram(Trigger.REQUEST, 0);
+    handlers.addStep(sender, Action.DEFER, stopper, actorIndex);
+    tellProgram(selectName(), sender);
+    cluster.runFor(Duration.ofMillis(300));
+    if (cluster.ask(0, handlers.kind.getRef("g" + actorIndex), GeneratedHandlers.READ)
+            instanceof Outcome.Ok<long[]> read
+        && cluster.findNode(read.host()) != 0) {
+      int node = cluster.findNode(read.host());
+      cluster.leave(node);
+      restartAfterExit(node);
     }
   }
 
@@ -173,8 +260,11 @@ class GeneratedHandlerTest {
       }
     }
     store.failingSaveName = null;
-    int stoppedNode = node;
-    cluster.runUntil("the exit", Duration.ofSeconds(40), () -> !cluster.isRunning(stoppedNode));
+    restartAfterExit(node);
+  }
+
+  private void restartAfterExit(int node) {
+    cluster.runUntil("the exit", Duration.ofSeconds(40), () -> !cluster.isRunning(node));
     cluster.runFor(Duration.ofSeconds(hasCrashes ? 8 : 1)).restart(node);
     cluster.runUntilConverged(Duration.ofSeconds(60));
   }

@@ -31,11 +31,13 @@ import java.util.random.RandomGenerator;
 final class GeneratedHandlers implements Application {
   static final int ACTOR_COUNT = 12;
 
+  /** A program of this depth defers no other. */
+  static final int MAX_DEPTH = 3;
+
   /** The message that only reads the state. */
   static final long READ = -1;
 
   private static final int STATE_LENGTH = 128;
-  private static final int MAX_DEPTH = 3;
   private static final Codec<long[]> BITS_CODEC = Codecs.forType(long[].class);
 
   /** The kinds of callback. */
@@ -139,6 +141,12 @@ final class GeneratedHandlers implements Application {
   /** Whether starts and stops have no code, and nothing throws. */
   boolean isQuiet;
 
+  /** By name, the program of the next {@code onStart}, in place of a random one. */
+  final Map<String, Program> nextStartPrograms = new TreeMap<>();
+
+  /** The message that a receiver has last refused. */
+  Program lastRefusedMessage;
+
   Attempt lastDeferredOutput;
   private final RandomGenerator random;
   private final boolean hasCrashes;
@@ -198,7 +206,11 @@ final class GeneratedHandlers implements Application {
   }
 
   void addStep(Program program, Action action, Program child) {
-    program.steps.add(new Step(action, child, random.nextInt(1_000)));
+    addStep(program, action, child, random.nextInt(1_000));
+  }
+
+  void addStep(Program program, Action action, Program child, int parameter) {
+    program.steps.add(new Step(action, child, parameter));
     if (child != null) {
       child.parentTrigger = program.trigger;
     }
@@ -256,7 +268,10 @@ final class GeneratedHandlers implements Application {
               runProgram(tickQueue.remove());
             }
           });
-      if (!isQuiet && random.nextInt(4) == 0) {
+      Program chosen = nextStartPrograms.remove(context.getSelf().getName());
+      if (chosen != null) {
+        runProgram(chosen);
+      } else if (!isQuiet && random.nextInt(4) == 0) {
         runProgram(generateProgram(Trigger.START, MAX_DEPTH - 1));
       }
     }
@@ -270,6 +285,7 @@ final class GeneratedHandlers implements Application {
       }
       Program program = programs.get(id.intValue());
       if (program.trigger == Trigger.REFUSED_MESSAGE) {
+        lastRefusedMessage = program;
         reply.refuse(Refusal.NOT_FOUND, "");
         return;
       }
