@@ -309,7 +309,7 @@ class FinalStateTest {
       counters.store.isDown = false;
       counters.runSeconds(10);
 
-      assertThat(counters.hostsByName).as("the names that have run again").isEmpty();
+      assertThat(counters.hostsByName).as("restarted names").hasSize(hasFailed ? names.size() : 0);
       assertStates(2);
     }
   }

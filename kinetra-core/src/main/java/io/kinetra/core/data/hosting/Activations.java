@@ -20,7 +20,6 @@ import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.IncrementalTask;
 import io.kinetra.core.data.inheritance.Inheritances;
-import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.Replicas;
 import io.kinetra.core.data.migration.BufferedMessage;
 import io.kinetra.core.data.migration.InboundMigrations;
@@ -120,11 +119,6 @@ final class Activations extends DataComponent {
     // A state that has come back from a failed start is in the store by now.
     if (replica != null && predecessor != null && predecessor.token() == replica.token()) {
       inheritances.moved.startSuccessor(actor, predecessor, replica);
-    }
-    if (replica != null
-        && content.state().length == 0
-        && CopyHeader.decode(replica.metadata()).use() == CopyHeader.Use.FINISH) {
-      return new Input.Start(reason, null, null); // Its predecessor had ended before the move.
     }
     Predecessor origin = cause.getOrigin();
     boolean mayDiscard =

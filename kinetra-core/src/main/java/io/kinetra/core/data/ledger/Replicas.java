@@ -225,17 +225,22 @@ public final class Replicas extends DataComponent {
     return replica == null ? null : replica.tryStartRestart();
   }
 
-  /** Like {@link #tryStartMove} after the {@link #handleEnd} of an actor that has finished. */
+  /**
+   * Like {@link #tryStartMove} after the {@link #handleEnd} of an actor. The successor of one that a
+   * message could restart from memory runs, so that it stays available without the store.
+   */
   public @Nullable ReplicaRecord tryStartLateMove(MovableActor actor) {
     Replica replica = find(actor);
-    ReplicaRecord record = tryStartMove(actor);
-    if (replica != null && record != null) {
-      replica.advance();
+    if (replica == null || !canMoveFinishedStates()) {
+      return null;
     }
+    ReplicaRecord record = replica.tryStartRestart();
+    record = record == null ? replica.tryStartMove() : record;
+    replica.advance();
     return record;
   }
 
-  /** Release 0.4.0 would pass the empty state of such a move to its actor. */
+  /** Under wire version 6, the target may run release 0.4.0. */
   boolean canMoveFinishedStates() {
     return cluster.getView().getWireVersion() >= WireVersions.V7;
   }
