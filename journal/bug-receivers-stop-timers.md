@@ -8,7 +8,7 @@
 Slow serial receivers, and thousands of receivers of medium speed, had the same effect.
 
 **Fix.** Once a window has been full for 100 ms, the receivers that wait at that time no longer count. Mailboxes that hold the expiries themselves still do.
-The matches now run 181 ticks, at most 63 ms late (one run, together with the reverted [fix for other kinds](bug-fan-out-delays-other-kinds.md)).
+The matches now run 181 ticks, at most 63 ms late (one run).
 
 **Test.** `TimerIsolationTest.runsTheTimersOfAKindWhileTheReceiversOfOneTickHaveABacklog`, with all three types of receivers. Without the fix, ticks are over 1.1 s late.
 

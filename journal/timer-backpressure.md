@@ -10,7 +10,7 @@ its mailbox at once, so a starved node refused requests behind ticks ([K48](bug-
    One actor's timers keep their order. Timers of the node, the store, a retry or a request's handler do not wait.
 2. **A time budget** of 1 ms for each poll, against 3 ms for reading.
 3. **A rate limit** (`TimerThrottle`), for the load that a tick causes elsewhere. It falls while input queues on the node or a router of its machine, or turns exceed 120 ms,
-   down to a quarter of the node's inputs. It counts expiries and their messages, so a tick that the application skips is cheap. All kinds share its debt ([an open bug](bug-fan-out-delays-other-kinds.md)).
+   down to a quarter of the node's inputs. It counts expiries and their messages, so a tick that the application skips is cheap. Each queue has its own debt ([why](bug-fan-out-delays-other-kinds.md)).
 4. **Late timers count as saturation,** which moves actors away.
 
 ## What each step gained

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The messages from one actor's timer delay the timers of other actors by a bounded time. */
@@ -59,11 +60,9 @@ class TimerIsolationTest {
     assertThat(tickCount).isGreaterThan(20 * 245);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the rate limit on timers has one debt for all kinds",
-      withExceptions = AssertionError.class)
-  void runsTheTimersOfAnotherKindBesideAnOverloadingFanOut() {
+  @ParameterizedTest(name = "loopFactor={0}")
+  @ValueSource(ints = {20, 50})
+  void runsTheTimersOfAnotherKindBesideAnOverloadingFanOut(int loopFactor) {
     startCluster(false, 8_000, 500);
     ActorRef<Long, Long> room = createActors(roomKind, 1).get(0);
     cluster.execute(
@@ -72,7 +71,7 @@ class TimerIsolationTest {
             system.scheduleAtFixedRate(
                 MILLISECOND,
                 (skippedCount, latenessNanos) -> system.ask(receivers.get(0), 0L, outcome -> {})));
-    cluster.getProcess(HOST_NODE).slowDataLoop(50, 0);
+    cluster.getProcess(HOST_NODE).slowDataLoop(loopFactor, 0);
     tickCount = 0;
 
     cluster.execute(HOST_NODE, system -> system.tell(room, 0L));

@@ -69,8 +69,9 @@ final class ActorTimers extends DataComponent {
 
   /** Counts a one-way message that an actor has sent. */
   void observeTell() {
-    if (runQueues.isRunningTimerWork()) {
-      throttle.addInput();
+    TimerRunQueue origin = runQueues.getTimerOrigin();
+    if (origin != null) {
+      throttle.addInput(origin);
     }
   }
 
@@ -78,18 +79,18 @@ final class ActorTimers extends DataComponent {
   long getNextDeadlineNanos() {
     long deadlineNanos = Long.MAX_VALUE;
     for (int index = 0; index < dueQueues.size(); index++) {
-      deadlineNanos = Math.min(deadlineNanos, computeOpeningNanos(dueQueues.get(index)));
+      deadlineNanos = Math.min(deadlineNanos, computeReleaseNanos(dueQueues.get(index)));
     }
-    return Math.max(deadlineNanos, Math.max(throttle.getReleaseNanos(), time.getNowNanos()));
+    return Math.max(deadlineNanos, time.getNowNanos());
   }
 
-  private long computeOpeningNanos(TimerRunQueue queue) {
+  private long computeReleaseNanos(TimerRunQueue queue) {
     int freeCount = countFreeEntries(queue);
     if (freeCount > 0) {
-      return Long.MIN_VALUE;
+      return throttle.getReleaseNanos(queue);
     }
     return freeCount + queue.pendingReceiverCount > 0
-        ? queue.lastReleaseNanos + RECEIVER_TIMEOUT_NANOS
+        ? Math.max(throttle.getReleaseNanos(queue), queue.lastReleaseNanos + RECEIVER_TIMEOUT_NANOS)
         : Long.MAX_VALUE;
   }
 
@@ -99,26 +100,23 @@ final class ActorTimers extends DataComponent {
 
   /** Fills the window of each queue with its oldest timers. */
   void releaseTimers() {
-    if (throttle.getReleaseNanos() > time.getNowNanos()) {
-      return;
-    }
-    long windowSize = throttle.getMaxWindowSize();
     for (int index = dueQueues.size() - 1; index >= 0; index--) {
       TimerRunQueue queue = dueQueues.get(index);
-      if (computeOpeningNanos(queue) > time.getNowNanos()) {
+      if (computeReleaseNanos(queue) > time.getNowNanos()) {
         continue;
       }
       if (countFreeEntries(queue) <= 0) {
         queue.resetPendingReceivers();
       }
       queue.lastReleaseNanos = time.getNowNanos();
+      long windowSize = throttle.getMaxWindowSize(queue);
       int batchedCount = runQueues.countBatchedInputs();
       runQueues.setTimerOrigin(queue, 0);
       int maxCount = Math.min(countFreeEntries(queue), queue.dueTimers.size());
       for (long count = Math.min(maxCount, windowSize); count > 0; count--) {
         ArmedTimer armed = queue.dueTimers.remove();
         if (armed.queue != null) {
-          throttle.addInput();
+          throttle.addInput(queue);
           deliverExpiry(armed);
         }
       }

@@ -115,8 +115,8 @@ final class RunQueues {
     timerDepth = depth;
   }
 
-  boolean isRunningTimerWork() {
-    return timerOrigin != null;
+  @Nullable TimerRunQueue getTimerOrigin() {
+    return timerOrigin;
   }
 
   void add(ActorMailbox mailbox, long nowNanos) {

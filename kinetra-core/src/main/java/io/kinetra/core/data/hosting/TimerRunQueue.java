@@ -19,6 +19,9 @@ final class TimerRunQueue extends RunQueue {
   /** When a timer last left {@link #dueTimers}. */
   long lastReleaseNanos;
 
+  /** When the {@link TimerThrottle} has been paid for the inputs from this queue's timers. */
+  long debtEndNanos = Long.MIN_VALUE;
+
   /** Only receivers that were added in this generation are in {@link #pendingReceiverCount}. */
   private int generation;
 

@@ -7,7 +7,8 @@ import io.kinetra.core.data.DataContext;
  * Limits the rate of the work from actors' timers although the loop has time for more. A tick also
  * loads what this loop's budget does not see: the other loops and the routers on its cores, and the
  * network stack. So while requests queue on this node or machine, and timers are a good part of the
- * load, that rate falls. See journal/timer-backpressure.md.
+ * load, that rate falls. Each {@link TimerRunQueue} has the same limit and its own debt, so the
+ * queues with the most inputs slow down first. See journal/timer-backpressure.md.
  */
 final class TimerThrottle extends DataComponent {
   /** A tick with very many messages delays the next one by at most this. */
@@ -51,8 +52,8 @@ final class TimerThrottle extends DataComponent {
   /** The time that each input from a timer costs, or 0 without a limit. */
   private long nanosPerInput;
 
-  /** When the earlier inputs are paid for. */
-  private long debtEndNanos = Long.MIN_VALUE;
+  /** When the present limit began. No queue has credit from before that. */
+  private long limitStartNanos;
 
   TimerThrottle(DataContext context, Mailboxes mailboxes) {
     super(context);
@@ -60,13 +61,13 @@ final class TimerThrottle extends DataComponent {
     intervalStartNanos = time.getNowNanos();
   }
 
-  /** Counts an expiry, or a one-way message that has followed from one. */
-  void addInput() {
+  /** Counts an expiry from {@code queue}, or a one-way message that has followed from one. */
+  void addInput(TimerRunQueue queue) {
     timerInputCount++;
     if (nanosPerInput > 0) {
       long nowNanos = time.getNowNanos();
-      debtEndNanos = Math.max(debtEndNanos, nowNanos - INTERVAL_NANOS) + nanosPerInput;
-      debtEndNanos = Math.min(debtEndNanos, nowNanos + MAX_DEBT_NANOS);
+      long startNanos = Math.max(getReleaseNanos(queue), nowNanos - INTERVAL_NANOS);
+      queue.debtEndNanos = Math.min(startNanos + nanosPerInput, nowNanos + MAX_DEBT_NANOS);
     }
   }
 
@@ -75,16 +76,18 @@ final class TimerThrottle extends DataComponent {
     timerNanos += handlerNanos;
   }
 
-  /** Returns the earliest time for the release of a timer. */
-  long getReleaseNanos() {
-    return debtEndNanos;
+  /** Returns the earliest time for the release of a timer from {@code queue}. */
+  long getReleaseNanos(TimerRunQueue queue) {
+    return nanosPerInput == 0 ? Long.MIN_VALUE : Math.max(queue.debtEndNanos, limitStartNanos);
   }
 
-  /** Returns how many timers the present credit lets leave together. */
-  long getMaxWindowSize() {
+  /** Returns how many timers the present credit of {@code queue} lets leave together. */
+  long getMaxWindowSize(TimerRunQueue queue) {
     return nanosPerInput == 0
         ? Long.MAX_VALUE
-        : 1 + Math.max(0, time.getNowNanos() - debtEndNanos) / (INPUTS_PER_TIMER * nanosPerInput);
+        : 1
+            + Math.max(0, time.getNowNanos() - getReleaseNanos(queue))
+                / (INPUTS_PER_TIMER * nanosPerInput);
   }
 
   void poll() {
@@ -107,7 +110,7 @@ final class TimerThrottle extends DataComponent {
   private void updateLimit(double elapsedNanos) {
     double actualNanos = observedNanos / (1 + timerInputCount);
     if (areTimersTheLoad()) {
-      debtEndNanos = nanosPerInput == 0 ? time.getNowNanos() : debtEndNanos;
+      limitStartNanos = nanosPerInput == 0 ? time.getNowNanos() : limitStartNanos;
       nanosPerInput =
           (long)
               Math.min(
@@ -119,7 +122,6 @@ final class TimerThrottle extends DataComponent {
     } else {
       nanosPerInput = 0;
     }
-    debtEndNanos = nanosPerInput == 0 ? Long.MIN_VALUE : debtEndNanos;
   }
 
   private boolean areTimersTheLoad() {
