@@ -131,7 +131,7 @@ public final class Effects extends DataComponent {
       } else if ((isStoreWrite(call) || call.isCallOf(ReplicaEffects.WRITE_ROW))
           && (call.rowOwner == null ? call.caller : call.rowOwner) instanceof HostedActor actor) {
         startingActor = startLimiter.tryAddWrite(actor, call) ? actor : null;
-        isBackground = startingActor != null || call.isBackground;
+        isBackground = call.isBackground || (startingActor != null && startLimiter.hasManyStarts());
         call.priorityRaiser = call.isBackground ? this::raisePriority : null;
       }
       (isBackground ? queue.background : queue.waiting).add(this);

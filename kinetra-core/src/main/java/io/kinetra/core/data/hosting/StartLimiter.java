@@ -105,6 +105,14 @@ final class StartLimiter extends DataComponent {
         Math.max(MIN_LIMIT, unloadedLimit), Math.max(restoredCount, previousRestoredCount));
   }
 
+  /**
+   * Returns whether the writes of starts are bulk work. A few must not wait behind the rows of
+   * moves and takeovers, because their callers await them.
+   */
+  boolean hasManyStarts() {
+    return startNanosByCall.size() >= EffectQueue.MIN_BULK_BATCH_COUNT;
+  }
+
   void addRestore(Call<?> call) {
     admittedCount = Math.max(0, admittedCount - 1);
     startNanosByCall.put(call, time.getNowNanos());
