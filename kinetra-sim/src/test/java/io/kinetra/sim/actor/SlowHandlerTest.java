@@ -138,11 +138,20 @@ class SlowHandlerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a starved host whose handlers are slow too can stay for over 15 s",
-      withExceptions = AssertionError.class)
   void evictsAStarvedHostWithSlowHandlersUnderEachSeed() {
-    for (long seed = 2; seed <= 8; seed++) {
+    evictStarvedHosts(2, 8);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the vouches for a starved leader can delay its fence beyond 15 s",
+      withExceptions = AssertionError.class)
+  void evictsAStarvedLeaderWithSlowHandlersUnderManySeeds() {
+    evictStarvedHosts(9, 300);
+  }
+
+  private void evictStarvedHosts(long firstSeed, long lastSeed) {
+    for (long seed = firstSeed; seed <= lastSeed; seed++) {
       cluster.close();
       cluster = startCluster(seed);
       bystander = createActors("bystander-", 1).get(0);

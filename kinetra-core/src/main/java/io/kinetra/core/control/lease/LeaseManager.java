@@ -455,8 +455,7 @@ public final class LeaseManager {
     // evictions.
     boolean defersToLeader =
         isYielding || Math.max(history.getFenceNanos(), exitNanos) > nowNanos - config.leaseNanos();
-    // Every leader looks stale to a starved loop, and the vouches for it would delay its own fence.
-    if (report.impairment() == Impairment.CONTROL_LOOP
+    if (isTooStarvedToCampaign(stalenessNanos)
         || !sender.isVoter()
         || !(election.isCandidate(leaderSlot, stalenessNanos, defersToLeader)
             || (!isYielding && mustRelieveLeader()))) {
@@ -467,6 +466,18 @@ public final class LeaseManager {
     if (election.isCampaignDue(nowNanos, leaderSlot)) {
       candidate.campaign(nowNanos);
     }
+  }
+
+  /**
+   * Every leader looks stale to a starved loop, and the vouches for it would delay its own fence. A
+   * late data loop only suggests that, so its member campaigns once no other has for a whole lease.
+   */
+  private boolean isTooStarvedToCampaign(long stalenessNanos) {
+    return switch (report.impairment()) {
+      case CONTROL_LOOP -> true;
+      case DATA_LOOP, LATE_DATA_LOOP -> stalenessNanos < config.leaseNanos();
+      default -> false;
+    };
   }
 
   /**

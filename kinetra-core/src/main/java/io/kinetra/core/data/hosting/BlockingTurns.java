@@ -11,7 +11,8 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
  * to the next one, so their time does not count against the node's progress. In return, actors
  * whose turns make other requests time out get at most half of the loop's time.
  *
- * <p>Each such turn adds its length to a debt, which all other time pays off.
+ * <p>Each such turn adds its length to a debt, which all other time pays off. A loop that
+ * does not catch up with its input in that time is starved, and earns no further excuse by it.
  *
  * <p>Every blocking turn is also followed by a gap, in which the actors that have lately blocked
  * the loop wait. A redirect, a claim or a move takes several round trips, and without the gap each
@@ -23,6 +24,11 @@ final class BlockingTurns extends DataComponent {
 
   /** Shorter turns are ordinary load for the node's progress. */
   private static final long MIN_EXCUSED_TURN_NANOS = 100_000_000;
+
+  /** For this long after a turn, the measured delay of the input is that from before it. */
+  private static final long INPUT_MEASUREMENT_NANOS = 100_000_000;
+
+  private static final long MAX_TIMELY_DELAY_NANOS = 250_000_000;
 
   private static final int MAX_NAME_COUNT = 1_024;
 
@@ -51,6 +57,8 @@ final class BlockingTurns extends DataComponent {
 
   private long gapEndNanos = Long.MIN_VALUE / 2;
   private long debtEndNanos = Long.MIN_VALUE / 2;
+  private long debtTurnEndNanos;
+  private long timelyNanos;
   private long excusedNanos;
 
   BlockingTurns(DataContext context, Mailboxes mailboxes) {
@@ -64,7 +72,19 @@ final class BlockingTurns extends DataComponent {
 
   /** Returns how long a turn from {@code startNanos} may last before it counts against the node. */
   long getMaxExcusedNanos(long startNanos) {
-    return Math.max(0, Math.min(handlerTimeoutNanos, maxDebtNanos - (debtEndNanos - startNanos)));
+    if (debtEndNanos <= startNanos) {
+      return handlerTimeoutNanos;
+    }
+    long usedNanos = Math.max(debtEndNanos - startNanos, startNanos - findTimelyNanos(startNanos));
+    return Math.max(0, Math.min(handlerTimeoutNanos, maxDebtNanos - usedNanos));
+  }
+
+  /** Returns the last time during the debt at which the loop was not behind with its input. */
+  private long findTimelyNanos(long nowNanos) {
+    return nowNanos - debtTurnEndNanos >= INPUT_MEASUREMENT_NANOS
+            && links.getInputDelayNanos() <= MAX_TIMELY_DELAY_NANOS
+        ? nowNanos
+        : timelyNanos;
   }
 
   /** Records a turn; {@code blockedNanos} is {@code handlerNanos} without the process's pauses. */
@@ -86,6 +106,8 @@ final class BlockingTurns extends DataComponent {
     if (blockedNanos < minDebtTurnNanos) {
       return;
     }
+    timelyNanos = debtEndNanos <= startNanos ? startNanos : findTimelyNanos(startNanos);
+    debtTurnEndNanos = startNanos + handlerNanos;
     if (debtEndNanos <= startNanos) {
       debtEndNanos = startNanos;
       debtors.clear();
