@@ -11,6 +11,7 @@ import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
 import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.core.actor.StateScan;
+import io.kinetra.core.model.NodePhase;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The admin commands for replicated actors whose states are lost. */
 public final class LossCommands {
-  /** Responds with {@code kinds}, the replicated kinds that the node hosts. */
+  /** Responds with {@code kinds}, the replicated kinds that the node hosts, unless it drains. */
   public static final String LIST_KINDS = "list-replicated-kinds";
 
   /**
@@ -69,13 +70,21 @@ public final class LossCommands {
     node.addAdminCommand(
         LIST_KINDS,
         (argument, response) ->
-            response.write(StatusJson.write(Map.of("kinds", catalog.listReplicatedKindNames()))));
+            response.write(StatusJson.write(Map.of("kinds", listStartableKinds()))));
     node.addAdminCommand(
         LIST_LOST, (argument, response) -> response.write(StatusJson.write(listLost(argument))));
     node.addAdminCommand(
         DECIDE_LOSS,
         (argument, response) ->
             response.write(StatusJson.write(Map.of("results", decideLosses(argument)))));
+  }
+
+  private List<String> listStartableKinds() {
+    NodeStatus status = node.getStatus();
+    return catalog.listReplicatedKindNames().stream()
+        .filter(
+            kind -> status.profile().kinds().contains(kind) && status.phase() != NodePhase.DRAINING)
+        .toList();
   }
 
   /**

@@ -38,6 +38,9 @@ final class LostCommand implements Callable<Integer> {
 
   private static final int MAX_BATCH_LENGTH = 32 << 10;
 
+  /** A host that is full decides nothing, so the next ones are asked. Each can take 5 s. */
+  private static final int MAX_HOST_COUNT = 3;
+
   private record Actor(String kind, String name) {
     String encodeName() {
       return URLEncoder.encode(name, UTF_8);
@@ -66,7 +69,7 @@ final class LostCommand implements Callable<Integer> {
   @Parameters(paramLabel = "KIND/NAME", description = "The actors to decide on.")
   List<String> names = List.of();
 
-  private final Map<String, NodeAddress> hostsByKind = new TreeMap<>();
+  private final Map<String, List<NodeAddress>> hostsByKind = new TreeMap<>();
   private boolean isComplete = true;
 
   @Override
@@ -85,7 +88,7 @@ final class LostCommand implements Callable<Integer> {
     if (isDeciding) {
       var unused =
           ClusterClient.callInParallel(
-              splitIntoBatches(actors), THREAD_COUNT, batch -> decide(client, batch));
+              splitIntoBatches(actors), THREAD_COUNT, batch -> decide(client, batch, 0));
     } else {
       actors.forEach(output::println);
     }
@@ -99,7 +102,9 @@ final class LostCommand implements Callable<Integer> {
     List<JsonNode> responses = client.queryNodes(members, LossCommands.LIST_KINDS, "");
     for (int index = 0; index < members.size(); index++) {
       for (JsonNode kind : responses.get(index).path("kinds")) {
-        hostsByKind.putIfAbsent(kind.asText(), members.get(index));
+        hostsByKind
+            .computeIfAbsent(kind.asText(), unused -> new ArrayList<>())
+            .add(members.get(index));
       }
     }
     if (hostsByKind.isEmpty()) {
@@ -127,7 +132,7 @@ final class LostCommand implements Callable<Integer> {
     for (String kind : hostsByKind.keySet()) {
       String lastName = "";
       do {
-        JsonNode page = query(client, kind, LossCommands.LIST_LOST, kind + "\n" + lastName);
+        JsonNode page = query(client, kind, 0, LossCommands.LIST_LOST, kind + "\n" + lastName);
         if (page.has("error")) {
           throw new IOException("kind '" + kind + "': " + page.path("error").asText());
         }
@@ -162,21 +167,31 @@ final class LostCommand implements Callable<Integer> {
     return batches;
   }
 
-  /** Prints the result for each actor of {@code batch}, and returns the node's response. */
-  private JsonNode decide(ClusterClient client, List<Actor> batch) {
+  /** Prints the result for each actor of {@code batch}, and returns the last response. */
+  private JsonNode decide(ClusterClient client, List<Actor> batch, int hostIndex) {
     String kind = batch.get(0).kind();
     String endAction = isAll ? LossCommands.END_REFUSED : LossCommands.END;
     String action = isAccepted ? LossCommands.ACCEPT : endAction;
     String encodedNames = batch.stream().map(Actor::encodeName).collect(Collectors.joining("\n"));
     JsonNode response =
         query(
-            client, kind, LossCommands.DECIDE_LOSS, String.join("\n", action, kind, encodedNames));
+            client,
+            kind,
+            hostIndex,
+            LossCommands.DECIDE_LOSS,
+            String.join("\n", action, kind, encodedNames));
+    boolean hasNextHost = hostIndex + 1 < Math.min(MAX_HOST_COUNT, getHosts(kind).size());
+    List<Actor> undecidedActors = new ArrayList<>();
     for (int index = 0; index < batch.size(); index++) {
       JsonNode result =
           response.has("error") ? response.path("error") : response.path("results").path(index);
-      printResult(batch.get(index), result.asText());
+      if (hasNextHost && result.asText().equals(DecisionResult.TAKEN.name())) {
+        undecidedActors.add(batch.get(index));
+      } else {
+        printResult(batch.get(index), result.asText());
+      }
     }
-    return response;
+    return undecidedActors.isEmpty() ? response : decide(client, undecidedActors, hostIndex + 1);
   }
 
   private synchronized void printResult(Actor actor, String result) {
@@ -196,8 +211,12 @@ final class LostCommand implements Callable<Integer> {
     spec.commandLine().getErr().println(message);
   }
 
-  private JsonNode query(ClusterClient client, String kind, String command, String argument) {
-    NodeAddress host = Objects.requireNonNull(hostsByKind.get(kind));
-    return client.queryNodes(List.of(host), command, argument).get(0);
+  private JsonNode query(
+      ClusterClient client, String kind, int hostIndex, String command, String argument) {
+    return client.queryNodes(List.of(getHosts(kind).get(hostIndex)), command, argument).get(0);
+  }
+
+  private List<NodeAddress> getHosts(String kind) {
+    return Objects.requireNonNull(hostsByKind.get(kind));
   }
 }
