@@ -140,11 +140,10 @@ public final class DataDirectory implements Closeable {
    * @param unusedDirectories those of cores that no longer run, whose states this one adopts
    */
   public List<FinalState> readFinalStates(List<Path> unusedDirectories) {
-    List<FinalState> states = finalStateFile.read(hintFile::syncDirectory);
+    List<FinalState> states = finalStateFile.read(hintFile);
     for (Path directory : unusedDirectories) {
       FinalStateFile file = new FinalStateFile(directory);
-      file.read(new HintFile(directory)::syncDirectory)
-          .forEach(state -> states.add(state.withView(null)));
+      file.read(new HintFile(directory)).forEach(state -> states.add(state.withView(null)));
       adoptedFiles.add(file);
     }
     return states;

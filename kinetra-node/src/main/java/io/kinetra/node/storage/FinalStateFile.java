@@ -5,6 +5,7 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
+import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.FinalView;
@@ -80,9 +81,10 @@ final class FinalStateFile {
 
   /**
    * Returns every entry that can be read, also of a file that an earlier process could not. It
-   * deletes the view, which {@code directorySyncer} must make durable.
+   * deletes the view.
    */
-  List<FinalState> read(DirectorySyncer directorySyncer) {
+  List<FinalState> read(HintFile hintFile) {
+    DirectorySyncer directorySyncer = hintFile::syncDirectory;
     List<FinalState> states = readEntries(file, FinalStateFile::decodeEntry);
     // Release 0.4.0 may have replaced the states, with shorter entries.
     int count = incompleteFiles.contains(file) ? -1 : states.size();
@@ -106,8 +108,49 @@ final class FinalStateFile {
     } catch (IOException e) {
       LOGGER.warn("Cannot delete {}, so the node does not use it: {}", viewFile, e.toString());
     }
-    states.addAll(readEntries(unreadFile, FinalStateFile::decodeEntry));
+    addStoreEpoch(file, states, hintFile);
+    List<FinalState> unreadStates = readEntries(unreadFile, FinalStateFile::decodeEntry);
+    addStoreEpoch(unreadFile, unreadStates, hintFile);
+    states.addAll(unreadStates);
     return states;
+  }
+
+  /**
+   * Release 0.4.0 does not record the store's epoch at its stop. The hint has it only until this
+   * process joins, so a later reader would take an acceptance since then for an earlier one.
+   */
+  private void addStoreEpoch(Path source, List<FinalState> states, HintFile hintFile) {
+    boolean lacksEpoch =
+        !states.isEmpty()
+            && states.stream()
+                .allMatch(state -> state.view() == null && state.store().equals(LastStore.NONE));
+    long epochNumber = lacksEpoch ? StoredState.decode(hintFile.read()).storeEpoch().number() : 0;
+    if (epochNumber == 0) {
+      return;
+    }
+    // That release may have refused the database.
+    LastStore store = new LastStore(epochNumber, /* isRefused= */ true);
+    states.replaceAll(
+        state ->
+            new FinalState(
+                state.clusterId(), store, null, state.remnant(), state.isSupplementary(), 0));
+    if (incompleteFiles.contains(source)) {
+      return;
+    }
+    Path temporaryFile = getTemporaryFile();
+    try {
+      Files.deleteIfExists(temporaryFile);
+      PrivateFiles.createFile(temporaryFile).close();
+      appendEntries(temporaryFile, states, FinalStateFile::encodeEntry);
+      Files.move(temporaryFile, source, StandardCopyOption.ATOMIC_MOVE);
+      hintFile.syncDirectory();
+    } catch (IOException e) {
+      LOGGER.warn("Cannot add the store's epoch to {}: {}", source, e.toString());
+    }
+  }
+
+  private Path getTemporaryFile() {
+    return file.resolveSibling(file.getFileName() + ".tmp");
   }
 
   /** Returns the result of {@link FinalState#ofView}, and then the records without a state. */
@@ -188,7 +231,7 @@ final class FinalStateFile {
             .filter(FinalState::hasState)
             .sorted(Comparator.comparing(FinalState::isSupplementary))
             .toList();
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Path temporaryFile = getTemporaryFile();
     discardView();
     Files.deleteIfExists(temporaryFile);
     Files.deleteIfExists(viewFile);

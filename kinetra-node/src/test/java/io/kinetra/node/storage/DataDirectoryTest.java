@@ -247,6 +247,41 @@ class DataDirectoryTest {
     }
   }
 
+  /** The second process has joined after an acceptance, which began the epoch 6. */
+  @Test
+  void givesEachReaderOfTheFinalStatesOfRelease040TheEpochOfTheirStop() throws IOException {
+    Files.copy(Path.of("src/test/resources/final-states-0.4.0"), path.resolve("final_states"));
+    for (long epochNumber : new long[] {5, 6}) {
+      StoreEpoch epoch = new StoreEpoch(9, epochNumber, 8, 0, 7, /* isCommanded= */ false);
+      new HintFile(path)
+          .write(
+              new StoredState(
+                      7,
+                      90,
+                      11,
+                      0,
+                      0,
+                      90,
+                      6,
+                      List.of(),
+                      List.of(),
+                      new byte[0],
+                      List.of(),
+                      0,
+                      epoch,
+                      List.of(),
+                      PauseSetting.NONE,
+                      0)
+                  .encode());
+      try (DataDirectory directory = new DataDirectory(path)) {
+        assertThat(directory.readFinalStates(List.of()))
+            .map(state -> state.isProven() + " " + state.store().epochNumber())
+            .containsExactly("true 5", "false 5");
+      }
+    }
+    assertThat(listEntryFormats()).containsExactly(1, 1);
+  }
+
   @Test
   void writesFinalStatesAfterADamagedFileWasRemoved() throws IOException {
     FinalState state = createFinalState("c0", Remnant.Source.PROVEN);
