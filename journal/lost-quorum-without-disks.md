@@ -17,7 +17,9 @@ So both must announce. With A's disk the runs differ, and the [automatic recover
 | Option | Result |
 |---|---|
 | Record in the store each view that adds a host or lowers the ack level, before any confirmation in it | The runs then differ. But a cluster of two zones stops its matches if it loses the zone with the database, and one of two hosts cannot use a replacement while the database is down. Rejected on paper |
-| Let the operator state that the lost hosts confirmed nothing more | No operator can know that |
+| Trust the survivor if the store has answered throughout, and has no such record | In the second run the database may be up, and only A and C cut off from it. B and the store see the same |
+| Trust it if `seeds_complete` lists only A and B | Sound on paper, since the second run needs a third address. Not built: it helps only two hosts with that setting |
+| Let the operator state that the lost hosts confirmed nothing more | No operator can know that. `--dead` says that nodes have ended, not what they did before, and it lists only the nodes that B knows, so both runs have the same command |
 | **Refuse, and keep the survivors' newest state** | Chosen. `kinetra cluster lost --accept --all` or `onStateLoss` continues from it |
 
 ## What is checked now
@@ -25,4 +27,6 @@ So both must announce. With A's disk the runs differ, and the [automatic recover
 After a single failure of this kind, the state that `onStateLoss` gets must have every confirmed change. So the checker still accepts the refusal, but no longer the loss of a change.
 The system needed no change: the 1,000 seeds of `replicated.yaml` from 40000002900, with 91 recoveries by an operator, had no such loss.
 
-**Tests.** `ReplicatedRecoveryTest` has both runs: `refusesAndKeepsEveryConfirmedChangeIfTheOlderOfTwoHostsLosesItsDisk` and `refusesIfTheOlderOfTwoHostsHadConfirmedChangesWithAThird`.
+The argument needs two promises: `replicate` confirms without the database, and a quorum admits a host without it. A system that gave up one of them could continue in the first run.
+
+**Tests.** `refusesAndKeepsEveryConfirmedChangeAfterTheLossOfThatDiskBesideAWorkingStore` replaces the expected failure, with its schedule. `ReplicatedRecoveryTest` has both runs too: `refusesAndKeepsEveryConfirmedChangeIfTheOlderOfTwoHostsLosesItsDisk` and `refusesIfTheOlderOfTwoHostsHadConfirmedChangesWithAThird`.

@@ -11,7 +11,6 @@ import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicated actors through the automatic recovery from a lost quorum. */
 class ReplicatedRecoveryTest {
@@ -75,12 +74,11 @@ class ReplicatedRecoveryTest {
     names.forEach(this::assertLost);
   }
 
-  /** The store answers throughout, so it could have recorded that no third host had joined. */
+  /**
+   * The store answers throughout, but would be the same if only the lost hosts had not reached it.
+   */
   @Test
-  @ExpectedToFail(
-      value = "S11: the loss of a quorum with its disks is one failure, but causes STATE_LOST",
-      withExceptions = AssertionError.class)
-  void continuesIfTheOlderOfTwoHostsLosesItsDisk() {
+  void refusesAndKeepsEveryConfirmedChangeAfterTheLossOfThatDiskBesideAWorkingStore() {
     try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 2))) {
       cluster = started;
       names = counters.startCounters(20);
@@ -89,7 +87,10 @@ class ReplicatedRecoveryTest {
 
       replaceFirstDiskAndRecover();
 
-      names.forEach(name -> assertThat(counters.tryAsk(name, READ)).isInstanceOf(Outcome.Ok.class));
+      names.forEach(this::assertLost);
+      counters.acceptsLoss = true;
+      counters.runSeconds(5);
+      names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(2));
     }
   }
 
