@@ -19,7 +19,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
 | `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
-| `recovery-by-stopping-nodes`, 40000016774 | P5 | The seal of an operator's recovery ends the membership of a stopping node, which exits. That seal then founds no view, and the coordinator, which is stopping too, exits with the command before it retries. 4 of 8 seeds of the first fail. The second first failed on 9223ba84, but only by timing: with seed 2 it fails on 4984b0b3 by the same steps |
 | `emptied-read-only-disk` | P5 | A false report. The emptied disk could not store its new member id, so the cluster must wait for an operator. `DiskHistory` counts the disk as intact from its node's admission. 8 of 8 seeds fail |
 | `read-only-disk-from-the-start` | P5 | Shrunk from seed 9500004120. All three nodes restart, and no view follows. One disk has never been writable, so the cause is probably that of `emptied-read-only-disk`. 16 of 16 seeds fail |
 | `mute-cores-under-available` | S7 | Under `available`, three cores send nothing, and a name stays unanswered. Shrunk from seed 9500002143, not traced. 2 of 16 seeds fail |

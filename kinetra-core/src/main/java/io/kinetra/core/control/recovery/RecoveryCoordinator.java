@@ -161,7 +161,7 @@ final class RecoveryCoordinator {
     if (isIdle || mayBeSuperseded || responder.isPromisedToOther(nowNanos, context.selfAddress())) {
       query = null;
       previousQuery = null;
-      host.setSealing(false);
+      host.setSealing(responder.isSealed(nowNanos));
       retryNanos = keepsCommand(nowNanos) ? host.getState().leaseExpiryNanos() : Durations.NEVER;
       return;
     }
@@ -193,11 +193,19 @@ final class RecoveryCoordinator {
       retryNanos = retryNanos == Durations.NEVER ? retryNanos : nowNanos + RETRY_NANOS;
       finishRound(nowNanos, ended);
     }
-    host.setSealing(query != null && query.hasPurpose(Purpose.SEAL));
+    updateSealing(nowNanos);
+  }
+
+  /** An operator's command exists only in this process, until it is carried out or given up. */
+  private void updateSealing(long nowNanos) {
+    host.setSealing(
+        (query != null && query.hasPurpose(Purpose.SEAL))
+            || retryNanos != Durations.NEVER
+            || responder.isSealed(nowNanos));
   }
 
   private boolean pollQuery(long nowNanos, StateQuery running) {
-    host.setSealing(running.hasPurpose(Purpose.SEAL));
+    updateSealing(nowNanos);
     return running.poll(nowNanos);
   }
 

@@ -21,7 +21,7 @@ public interface RecoveryHost {
   /** Ends the present generation or join attempt for good, and begins a new attempt. */
   void restartJoining(long nowNanos);
 
-  /** Sets whether this process coordinates a seal. If it is stopping, it exits only afterwards. */
+  /** Sets whether a recovery needs this process. If it is stopping, it exits only afterwards. */
   void setSealing(boolean isSealing);
 
   /** Describes this process's view to {@code destination}, if it is a member. */

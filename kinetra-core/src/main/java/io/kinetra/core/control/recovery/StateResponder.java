@@ -142,6 +142,7 @@ final class StateResponder {
         return false;
       }
       memory.setClusterId(seal.clusterId());
+      host.setSealing(true); // The seal's next round needs this process.
       host.restartJoining(nowNanos);
       founder = source;
       sealNumber = seal.sealNumber();

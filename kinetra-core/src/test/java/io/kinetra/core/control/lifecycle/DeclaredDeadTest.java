@@ -172,4 +172,23 @@ class DeclaredDeadTest {
     assertThat(cluster.get(2).getStatus().blocker().reason())
         .isEqualTo(Blocker.Reason.WIRE_VERSION);
   }
+
+  /** Without a quorum, the two drains wait. The seal ends both memberships. */
+  @ParameterizedTest(name = "seed={0}")
+  @ValueSource(ints = {1, 2, 3, 4})
+  void carriesOutTheCommandWhileTheCoordinatorAndAnotherNodeAreStopping(int seed) {
+    ControlCluster cluster = ControlCluster.startFormed(seed, 5);
+    cluster.runFor(SECOND);
+    IntStream.range(2, 5).forEach(index -> cluster.get(index).crash());
+    cluster.runFor(10 * SECOND);
+    IntStream.of(0, 1).forEach(index -> cluster.get(index).submit(new ControlCommand.Drain()));
+    cluster.runFor(5 * SECOND);
+
+    cluster.get(0).confirmRecovery();
+    cluster.runFor(20 * SECOND);
+
+    assertThat(cluster.listRunning()).as("the drains have ended").isEmpty();
+    restartWithOwnDisk(cluster, IntStream.of(0, 1));
+    cluster.waitUntilConverged(15 * SECOND);
+  }
 }
