@@ -9,29 +9,44 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The file {@code hint}: a CRC-32C, then the control loop's {@link StoredState}. A file that cannot
- * be replaced, as on a full disk, is renamed to {@code hint.outdated}, so that a later start does
- * not mistake it for the latest state.
+ * The file {@code hint}: a CRC-32C, then the control loop's {@link StoredState}. On a full disk, it
+ * is swapped with {@code hint.spare}, whose blocks are overwritten. A file that cannot be replaced
+ * is renamed to {@code hint.outdated}, so that a later start does not mistake it for the latest
+ * state.
  */
 final class HintFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final int MAX_LENGTH = 16 << 20;
 
+  /** Writes a new file, and renames it to {@code path}. */
+  interface FileReplacer {
+    void replace(Path path, byte[] content) throws IOException;
+  }
+
+  private final FileReplacer replacer;
   private final Path directory;
   private final Path file;
   private final Path outdatedFile;
+  private final Path spareFile;
   private boolean isFailing;
 
   HintFile(Path directory) {
+    this(directory, PrivateFiles::replace);
+  }
+
+  HintFile(Path directory, FileReplacer replacer) {
+    this.replacer = replacer;
     this.directory = directory;
     file = directory.resolve("hint");
     outdatedFile = directory.resolve("hint.outdated");
+    spareFile = directory.resolve("hint.spare");
   }
 
   /** Returns the stored hint, or an empty array if it is missing or damaged. */
@@ -44,7 +59,7 @@ final class HintFile {
   /** Writes and syncs {@code hint}; returns whether no earlier hint can be read as current. */
   boolean write(byte[] hint) {
     try {
-      PrivateFiles.replace(file, prependChecksum(hint));
+      replace(prependChecksum(hint));
       Files.deleteIfExists(outdatedFile);
       syncDirectory();
       isFailing = false;
@@ -62,6 +77,48 @@ final class HintFile {
       }
       isFailing = true;
       return isInvalidated;
+    }
+  }
+
+  private void replace(byte[] content) throws IOException {
+    try {
+      replacer.replace(file, content);
+    } catch (IOException e) {
+      try {
+        swapWithSpare(content);
+      } catch (IOException | UnsupportedOperationException swapFailure) {
+        e.addSuppressed(swapFailure);
+        throw e;
+      }
+    }
+    reserveSpare(content.length);
+  }
+
+  /** Needs no free block, unless the file system copies on write or the hint has grown a lot. */
+  private void swapWithSpare(byte[] content) throws IOException {
+    try (FileChannel channel = FileChannel.open(spareFile, StandardOpenOption.WRITE)) {
+      ByteBuffer buffer = ByteBuffer.wrap(content);
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
+      }
+      channel.truncate(content.length).force(true);
+    }
+    // The link keeps the blocks of the replaced file from other writers.
+    Path link = directory.resolve("hint.replaced");
+    Files.deleteIfExists(link);
+    Files.createLink(link, file);
+    Files.move(spareFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncDirectory();
+    Files.move(link, spareFile, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void reserveSpare(int length) {
+    try {
+      if (!Files.exists(spareFile) || Files.size(spareFile) < length) {
+        replacer.replace(spareFile, new byte[2 * length]);
+      }
+    } catch (IOException e) {
+      LOGGER.debug("Cannot write {}: {}", spareFile, e.toString());
     }
   }
 
