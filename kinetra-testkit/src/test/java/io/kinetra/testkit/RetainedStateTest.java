@@ -324,6 +324,19 @@ class RetainedStateTest {
   }
 
   @SimulationTest(seedCount = 2)
+  void hidesTheCopiesOfStoppedHostsFromRelease040AfterTheirQuorumHasEnded(SimulationRun run) {
+    startOutageBeforeUpgrade(run);
+    cluster.forceLeave(0, 1, 2);
+    counters.runSeconds(5);
+    exitNodes(0, 1);
+    counters.runSeconds(10);
+
+    exitNodes(2);
+
+    assertRelease040ReadsOnlyProvenStates();
+  }
+
+  @SimulationTest(seedCount = 2)
   void givesRelease040TheCopiesOfAHolderWithoutALease(SimulationRun run) {
     startOutageBeforeUpgrade(run);
 

@@ -8,6 +8,7 @@ import io.kinetra.core.data.ledger.FinalView;
 import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.PendingProof;
 import io.kinetra.core.data.ledger.Remnant;
+import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.View;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -103,8 +104,13 @@ final class FinalStateCollector {
             });
   }
 
+  /** A host that stops too keeps its own states, which these copies must not precede. */
   void addHeldCopies(RemainingCopies held) {
-    held.frozen().forEachCopy((key, record) -> addRemnant(held.toRemnant(key, record, selfSlot)));
+    MemberRef host = held.frozen().getHost();
+    boolean isSupplementary = isLeased || (host.isIn(lastView) && lastView.isDraining(host.slot()));
+    held.frozen()
+        .forEachCopy(
+            (key, record) -> addState(held.toRemnant(key, record, selfSlot), isSupplementary));
   }
 
   /**

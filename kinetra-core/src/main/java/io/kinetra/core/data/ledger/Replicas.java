@@ -226,8 +226,8 @@ public final class Replicas extends DataComponent {
   }
 
   /**
-   * Like {@link #tryStartMove} after the {@link #handleEnd} of an actor. The successor of one that a
-   * message could restart from memory runs, so that it stays available without the store.
+   * Like {@link #tryStartMove} after the {@link #handleEnd} of an actor. The successor of one that
+   * a message could restart from memory runs, so that it stays available without the store.
    */
   public @Nullable ReplicaRecord tryStartLateMove(MovableActor actor) {
     Replica replica = find(actor);
