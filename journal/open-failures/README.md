@@ -10,7 +10,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | Others that begin with 513 | P2, S7, S9 | Found on 70b7ec6e; not examined or rerun since |
 | 11130207743, 51319900303 | S7 | Behind 45% bursty loss, or 1.4 s of jitter, a member passes just enough trials to stay. 12 and 43 of 60 seeds fail. [Unreachable names](../bug-unreachable-names.md) has the causes of all S7 rows |
 | 11100204523 | S7 | A name moves from one very slow host to the next, and each eviction takes 7 to 10 s. 1 of 100 seeds fails |
-| 8300000604 | S6 | A commanded drain fails during an upgrade's forced stops, beside two read-only disks. Neither shrunk nor traced |
 | `high-max-pause/` | P2, S2, S7 | A `cluster.max_pause` of 4,666 ms is refused, although [no proof excludes it](../max-pause.md#above-2-s). `HighMaxPauseTest` runs them |
 | `dense-731889` | S7 | Under `available`, one of two members is behind a size filter, and stays until a third node has joined. Only its own seed of 261 fails |
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
@@ -19,14 +18,10 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
 | `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
-| `emptied-read-only-disk` | P5 | A false report. The emptied disk could not store its new member id, so the cluster must wait for an operator. `DiskHistory` counts the disk as intact from its node's admission. 8 of 8 seeds fail |
 | `read-only-disk-from-the-start` | P5 | Shrunk from seed 9500004120. All three nodes restart, and no view follows. One disk has never been writable, so the cause is probably that of `emptied-read-only-disk`. 16 of 16 seeds fail |
 | `mute-cores-under-available` | S7 | Under `available`, three cores send nothing, and a name stays unanswered. Shrunk from seed 9500002143, not traced. 2 of 16 seeds fail |
-| `tell-without-host` | S10 | A false report. Both hosts have left, so the message is dropped and counted as a request would be refused. `OneWayChecker` lacks that cause. 2 of 8 seeds fail |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
-| `drain-of-separated-cores`, `drain-of-cores-after-stall` | S6 | A commanded drain fails with "another core cannot drain": in the first, one core is cut off from its process; in the second, the store has just stalled. Shrunk, not traced |
-| `stopped-cores-stay-live` | P5 | Under `available`, a process stops behind 3 s of delay, and another still lists one of its cores as live 30 s later. Shrunk, not traced |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
 
 On a machine whose data loops are starved for seconds, a message between two live nodes can take over 10 s. Moves then exceed their bound (S6), and a few one-way messages are dropped as

@@ -1,5 +1,6 @@
 package io.kinetra.sim.fabric;
 
+import io.kinetra.core.config.Timeouts;
 import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.data.migration.DrainBarrier;
 import io.kinetra.core.data.migration.DrainFailure;
@@ -56,12 +57,16 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
     nodes.get(0).scheduleExitNotice(PreparedExitNotice.of(states));
   }
 
+  /** As on a real node, a command joins a drain that is under way, also if a core's has failed. */
   void startDrain(boolean isForced) {
     if (isRunning()) {
+      boolean isNew = isForced || !isLeaving;
       isLeaving = true;
       pendingRestart = null;
       drainFailure = null;
-      submitDrains(isForced);
+      if (isNew) {
+        submitDrains(isForced);
+      }
     }
   }
 
@@ -126,6 +131,10 @@ final class NodeGroup implements DrainListener, DrainBarrier.Cores {
 
   void handleLeft(SimulatedNode node) {
     barrier.markLeft(node.getCore().index());
+    if (node.getCore().index() == 0 && isRunning()) {
+      // A further core that is cut off can found no view, so only the timeout ends its process.
+      scheduleTimeout(node.getNowNanos() + node.createConfig().get(Timeouts.DRAIN_TIMEOUT));
+    }
     if (pendingRestart != null) {
       start(pendingRestart);
     }

@@ -274,7 +274,7 @@ public final class SimulatedNode {
     }
   }
 
-  private Config createConfig() {
+  Config createConfig() {
     Config config = fabric.getScenario().createInitialConfig();
     return maxWireVersion == 0
         ? config

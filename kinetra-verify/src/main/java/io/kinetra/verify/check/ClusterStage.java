@@ -352,7 +352,7 @@ final class ClusterStage {
         && change.generation() != processes.getGeneration(observer)) {
       processes.setGeneration(observer, change.generation());
       boolean isReadOnly = truth.getSituation(nowNanos).network().hasReadOnlyDisk(observer);
-      disks.onGeneration(observer, change.generation(), isReadOnly);
+      disks.onGeneration(nowNanos, observer, change.generation(), isReadOnly);
       disks.onAdmission(observer);
 
       truth.invalidate();
@@ -395,7 +395,9 @@ final class ClusterStage {
       failures.onStart(nowNanos, node, measurement.hasStarted(nowNanos - 1));
     } else if (event != ProcessEvent.PAUSE && event != ProcessEvent.RESUME && !isShuttingDown) {
       failures.onExit(nowNanos, node, generation, event == ProcessEvent.CRASH);
-      if (generation != 0) {
+      if (isDiskUnwritten(nowNanos, node)) {
+        disks.onUnwrittenExit(node);
+      } else if (generation != 0) {
         disks.onMemberExit(node);
       }
     }
@@ -411,6 +413,13 @@ final class ClusterStage {
       unseenReplayedNodes.clear(node);
       disks.onUnknownDisk(node);
     }
+  }
+
+  private boolean isDiskUnwritten(long nowNanos, int node) {
+    long admissionNanos = disks.getUnwrittenAdmissionNanos(node);
+    return admissionNanos != Limits.NEVER
+        && truth.holdsThroughout(
+            admissionNanos, nowNanos, situation -> situation.network().hasReadOnlyDisk(node));
   }
 
   /** P5 would require this cluster to have recovered by itself if its disks were intact. */

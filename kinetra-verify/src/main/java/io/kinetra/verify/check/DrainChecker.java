@@ -1,5 +1,6 @@
 package io.kinetra.verify.check;
 
+import io.kinetra.core.data.migration.Drain;
 import io.kinetra.trace.DrainStep;
 import io.kinetra.verify.model.FailureHistory;
 import io.kinetra.verify.model.FailureHistory.Stall;
@@ -25,6 +26,9 @@ final class DrainChecker {
   /** A drain that has had a working cluster for this long must have moved its actors. */
   private static final long MOVE_NANOS = 15 * Limits.SECOND;
 
+  /** The cores of one process begin their drains within this time. */
+  private static final long START_SPREAD_NANOS = Limits.SECOND / 10;
+
   /**
    * A failed drain that only {@code stalls} can explain.
    *
@@ -42,6 +46,9 @@ final class DrainChecker {
   private final FailureHistory failures;
   private final Violations violations;
   private final long[] startNanosByNode;
+
+  /** The nodes whose latest drain has failed. */
+  private final BitSet failedNodes = new BitSet();
 
   DrainChecker(
       CheckContext context,
@@ -66,11 +73,22 @@ final class DrainChecker {
     boolean isFailure = step.kind() == DrainStep.Kind.FAILED;
     if (!isFailure) {
       startNanosByNode[node] = nowNanos;
-    } else if (!isApplicationsFailure(step)) {
+    } else if (!isApplicationsFailure(step) && !isCancelledByFailedCore(node, step)) {
       checkFailure(nowNanos, node, step);
     }
+    failedNodes.set(node, isFailure);
     processes.setLeaving(node, !isFailure);
     truth.invalidate();
+  }
+
+  /** A process drains as one, so the failure of the core that has caused this one is checked. */
+  private boolean isCancelledByFailedCore(int node, DrainStep step) {
+    return step.description().startsWith(Drain.OTHER_CORE_CAUSE)
+        && failedNodes.stream()
+            .anyMatch(
+                other ->
+                    Math.abs(startNanosByNode[other] - startNanosByNode[node])
+                        < START_SPREAD_NANOS);
   }
 
   /** An application can have immovable actors and endless effects; the workload has neither. */

@@ -1,6 +1,7 @@
 package io.kinetra.verify.model;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -19,6 +20,7 @@ public final class DiskHistory {
   private final BitSet stale = new BitSet();
   private final BitSet fallen = new BitSet();
   private final Int2IntOpenHashMap lastGenerations = new Int2IntOpenHashMap();
+  private final Int2LongOpenHashMap unwrittenAdmissionTimes = new Int2LongOpenHashMap();
   private boolean hasOperatorActed;
   private long rollbackNanos = Limits.NEVER;
 
@@ -53,6 +55,17 @@ public final class DiskHistory {
   /** Notes the end of a process that had a generation, and so has stored a view. */
   public void onMemberExit(int node) {
     intact.set(node);
+  }
+
+  /** Notes that the node's lost disk has been read-only since its admission, and so is lost. */
+  public void onUnwrittenExit(int node) {
+    lost.set(node);
+    hasOperatorActed = false;
+  }
+
+  /** Returns when the node was admitted with a lost disk that was read-only, or {@code NEVER}. */
+  public long getUnwrittenAdmissionNanos(int node) {
+    return unwrittenAdmissionTimes.getOrDefault(node, Limits.NEVER);
   }
 
   /** Returns whether the node's disk still has the view of an earlier process. */
@@ -93,7 +106,10 @@ public final class DiskHistory {
   }
 
   /** Notes the node's new generation, which a read-only disk does not store. */
-  public void onGeneration(int node, int generation, boolean isReadOnly) {
+  public void onGeneration(long nowNanos, int node, int generation, boolean isReadOnly) {
+    if (isReadOnly && lost.get(node)) {
+      unwrittenAdmissionTimes.put(node, nowNanos);
+    }
     fallen.set(node, generation <= lastGenerations.get(node));
     if (!isReadOnly) {
       lastGenerations.put(node, generation);

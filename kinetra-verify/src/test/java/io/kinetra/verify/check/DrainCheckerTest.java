@@ -3,6 +3,7 @@ package io.kinetra.verify.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.Refusal;
+import io.kinetra.core.data.migration.Drain;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.trace.Impairment;
 import io.kinetra.trace.ProcessEvent;
@@ -21,6 +22,21 @@ class DrainCheckerTest {
   @Test
   void rejectsAFailureInAWorkingCluster() {
     failDrain(4, 1).assertRejected(50, "S6", MESSAGE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, 1"})
+  void acceptsACancelledCoreOnlyBesideOneThatHasFailed(boolean hasFailedCore, int violationCount) {
+    if (hasFailedCore) {
+      failDrain(4, 0);
+    }
+    startDrain(3);
+    history.atNode(
+        41,
+        3,
+        trace -> trace.onDrainFailure(ScriptedHistory.toNanos(41), 1, Drain.OTHER_CORE_CAUSE));
+
+    assertThat(history.check(50).violations()).hasSize(violationCount);
   }
 
   @Test

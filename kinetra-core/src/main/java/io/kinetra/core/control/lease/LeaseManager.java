@@ -3,7 +3,6 @@ package io.kinetra.core.control.lease;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.Durations;
-import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.wire.LeaseMessages.Evidence;

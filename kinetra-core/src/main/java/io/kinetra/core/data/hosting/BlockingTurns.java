@@ -11,8 +11,8 @@ import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
  * to the next one, so their time does not count against the node's progress. In return, actors
  * whose turns make other requests time out get at most half of the loop's time.
  *
- * <p>Each such turn adds its length to a debt, which all other time pays off. A loop that
- * does not catch up with its input in that time is starved, and earns no further excuse by it.
+ * <p>Each such turn adds its length to a debt, which all other time pays off. A loop that does not
+ * catch up with its input in that time is starved, and earns no further excuse by it.
  *
  * <p>Every blocking turn is also followed by a gap, in which the actors that have lately blocked
  * the loop wait. A redirect, a claim or a move takes several round trips, and without the gap each

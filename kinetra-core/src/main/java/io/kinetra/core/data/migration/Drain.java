@@ -46,6 +46,9 @@ public final class Drain extends DataComponent {
     List<Candidate> planMoves(List<MovableActor> actors);
   }
 
+  /** Why an empty core stays when the drain of another core of its process has failed. */
+  public static final String OTHER_CORE_CAUSE = "another core cannot drain";
+
   private static final int MAX_PENDING_COUNT = 1_536;
   private static final long POLL_INTERVAL_NANOS = 2_000_000;
 
@@ -407,7 +410,7 @@ public final class Drain extends DataComponent {
   private boolean areAllCoresEmpty() {
     DrainListener.Verdict verdict = listener.onEmpty(this::isCoreEvicted);
     if (verdict == DrainListener.Verdict.CANCEL) {
-      cancel("another core cannot drain");
+      cancel(OTHER_CORE_CAUSE);
     } else if (verdict == DrainListener.Verdict.WAIT && !isForced) {
       timeoutStartNanos = time.getNowNanos();
       scheduleTimeout();

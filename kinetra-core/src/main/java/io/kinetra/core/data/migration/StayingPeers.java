@@ -29,7 +29,11 @@ final class StayingPeers extends DataComponent {
     View view = cluster.getView();
     IntList peers = view.listSlots(slot -> view.isDraining(slot) && slot != cluster.getSelfSlot());
     hasCommandedPeer = peers.intStream().anyMatch(view::isDrainCommanded);
-    hasForcedPeer = !peers.intStream().allMatch(view::isDrainCommanded);
+    hasForcedPeer =
+        peers
+            .intStream()
+            .anyMatch(
+                slot -> !view.isDrainCommanded(slot) && !view.getProfile(slot).kinds().isEmpty());
     IntList earlierPeers = listSlots(previous.getView());
     if (!listSlots(cluster.getView()).isEmpty()) {
       lossNanos = NEVER;
@@ -49,6 +53,7 @@ final class StayingPeers extends DataComponent {
     return hasCommandedPeer;
   }
 
+  /** Returns whether another member must stop, and may have actors. */
   boolean hasForcedPeer() {
     return hasForcedPeer;
   }
