@@ -55,25 +55,25 @@ class DiskHistoryTest {
   @Test
   void comparesAGenerationOnlyWithThoseOnTheSameDisk() {
     DiskHistory history = new DiskHistory();
-    history.onGeneration(0, 9_000, false);
+    history.onGeneration(0, 0, 9_000, false);
     history.onStart(0, 0, /* isEmpty= */ true, new int[] {9_000});
-    history.onGeneration(0, 7_000, false);
-    history.onGeneration(0, 7_002, false);
+    history.onGeneration(0, 0, 7_000, false);
+    history.onGeneration(0, 0, 7_002, false);
     assertThat(history.hasGenerationFallen(0)).isFalse();
 
-    history.onGeneration(0, 7_001, false);
+    history.onGeneration(0, 0, 7_001, false);
     assertThat(history.hasGenerationFallen(0)).isTrue();
   }
 
   @Test
   void comparesAGenerationWithTheLastOneThatTheDiskCouldStore() {
     DiskHistory history = new DiskHistory();
-    history.onGeneration(0, 10, false);
-    history.onGeneration(0, 900, true);
+    history.onGeneration(0, 0, 10, false);
+    history.onGeneration(0, 0, 900, true);
 
-    history.onGeneration(0, 20, true);
+    history.onGeneration(0, 0, 20, true);
     assertThat(history.hasGenerationFallen(0)).isFalse();
-    history.onGeneration(0, 10, true);
+    history.onGeneration(0, 0, 10, true);
     assertThat(history.hasGenerationFallen(0)).isTrue();
   }
 }
