@@ -10,9 +10,7 @@
 | A sender that was restored without a session sent the time of its checkpoint, which the receiver compared with the mark | That comparison is withdrawn |
 | The end of a doubtful session failed every saved message of the stream | It fails only restored messages, and those with a transmission that may have found the session |
 
-**Open.** K16 returns if the accepted row of a stopped sender is the one between a stream's first message and the save of its session's id, which is normally a few milliseconds later.
-Such a row does not show whether it precedes the acceptance. It would need the accepted epoch's number, which is a format change. The stream's random id has no room for it, since a collision loses messages.
-The expected failure is `reportsARepeatAsUnknownAlthoughTheSendersRowLacksTheSession`.
+That reopened K16 for a row from before the session, which [the store's epoch now decides](bug-k16-accept-repeats-durable-message.md#a-row-from-before-the-session).
 
 **Test.** `StoreAcceptanceTest.deliversPaymentsThatFollowTheAcceptanceThroughCrashes` and `deliversANewPaymentOnAStreamThatTheAcceptanceHasReopened`.
 

@@ -14,4 +14,4 @@ An activation that was still restoring doubts its senders only if its state came
 
 **Cost.** Actor recordings have one more type of input.
 
-**Open.** Between replicated actors the message is still repeated, although the receiver has set its mark: `repeatsNoReplicatedMessageAfterRestartsBeforeTheAcceptance` is expected to fail.
+Between replicated actors the message was still repeated, for [another cause](bug-k16-accept-repeats-durable-message.md#the-answer-preceded-the-mark).

@@ -21,7 +21,7 @@ A stop of all hosts still drops saved states, because that is how an operator re
 
 **Cost.** In an outage idle actors stay in memory, each move costs a later write, and a drain waits for replicated actors with complete rows. Recordings have one more type of input.
 
-**Limits.** A node notices an outage at its next call, within about a second. Actors that use `Checkpoints` decide themselves when to save.
+**Limits.** A node notices an outage at its next call, within about a second. Later fixes cover [lost actors](bug-lost-actor-discards-doubtful-save.md) and [`Checkpoints`](bug-checkpoints-not-saved-again.md).
 
 ## An actor that ends in the outage
 

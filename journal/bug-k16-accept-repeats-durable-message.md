@@ -15,6 +15,28 @@ After a restore with all nodes stopped, no durable receiver has the mark, so mes
 
 **Cost.** Such a receiver's row keeps about 12 bytes, also after `deleteState`. No format changes.
 
-**Open.** A sender's row that precedes the session's id still repeats its message ([K121](bug-k121-mark-drops-later-messages.md)).
-
 **Limit.** If the receiver goes back and the sender does not, the message is among the saves that the operator gives up.
+
+## The answer preceded the mark
+
+Between replicated actors that had been restarted, 6 of 12 seeds still repeated the message. A trace showed that neither the replication nor the lost state mattered. The repeat reached the receiver before its node had read the new epoch.
+The receiver decided then that the missing session had applied nothing, and sent that answer after its next write, by when it had the mark. It now decides after that write (`NumberedInput.sendUnlessInDoubt`).
+A node that forwards its calls could get a write's result before it knew of the acceptance, so it fails such results until it has read the view's epoch.
+
+**Tests.** `repeatsNoReplicatedMessageAfterRestartsBeforeTheAcceptance`, now for eight seeds, and `reportsARepeatAsUnknownOnANodeThatForwardsItsCalls`.
+
+## A row from before the session
+
+The accepted row of a stopped sender may have a stream without a session. That looks like the row of a sender that has crashed just after `tellDurably`, whose message must be delivered. Only the time of the row tells them apart,
+and a wall clock [dropped later messages](bug-k121-mark-drops-later-messages.md). So both ends now record the store's epoch:
+
+- A stream's sequences begin at the epoch of its creation times 2^40. Every release takes any first sequence.
+- The receiver's mark has the accepted epoch in its lower half, which was 0.
+- The open of a restored stream names its epoch. Unless a used session exists, the receiver answers after a write, and ends the restored messages as `Unknown` if that epoch precedes its mark.
+
+No layout changes, so a rollback to 0.4.0 reads all of it. An activation gets the epoch with its start and with each acceptance, and recordings have both.
+
+**Test.** `reportsARepeatAsUnknownAlthoughTheSendersRowLacksTheSession`, the former expected failure, now for replicated actors too.
+
+**Cost.** Five more bytes for each stream and transmission, and one more write at the receiver for a restored stream without a session. A message from before an acceptance ends as `Unknown` if its sender crashes before it has saved its session.
+A stream that release 0.4.0 has created names no epoch, and can still repeat.

@@ -92,6 +92,12 @@ public final class AdminCommands {
   /** The field of that response that says whether another cluster or recovery has the store. */
   public static final String IS_TAKEN_OVER = "is_taken_over";
 
+  /**
+   * Precedes {@link #ACCEPT_STORE} on each member that has {@link #HAS_FINAL_STATES}. Writes the
+   * states of the actors that it has lost during the outage to the refused database.
+   */
+  public static final String WRITE_RETAINED_SAVES = "write-retained-saves";
+
   /** Performs {@link KinetraNode#acceptStore}. Its argument is empty, or the policy's name. */
   public static final String ACCEPT_STORE = "accept-store";
 
@@ -141,6 +147,13 @@ public final class AdminCommands {
         CHECK_STORE,
         (argument, response) ->
             response.write(StatusJson.write(runtime.firstCore.storeEpochs.checkStore())));
+    handlers.put(
+        WRITE_RETAINED_SAVES,
+        (argument, response) -> {
+          for (CoreRuntime core : runtime.cores) {
+            core.storeEpochs.writeRetainedSaves();
+          }
+        });
     handlers.put(
         ACCEPT_STORE,
         (argument, response) ->

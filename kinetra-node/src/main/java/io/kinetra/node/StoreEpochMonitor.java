@@ -148,6 +148,17 @@ final class StoreEpochMonitor {
     }
   }
 
+  /** See {@link AdminCommands#WRITE_RETAINED_SAVES}. */
+  void writeRetainedSaves() throws IOException {
+    try {
+      if (link != null) {
+        link.guard.writeRetainedSaves();
+      }
+    } catch (Exception failure) {
+      throw new IOException("cannot write the retained saves: " + failure.getMessage(), failure);
+    }
+  }
+
   void acceptStore(@Nullable FinalStatePolicy policy) throws IOException {
     if (link == null) {
       throw new IOException("the node has no checkpoint store");
@@ -163,6 +174,7 @@ final class StoreEpochMonitor {
     String message = findRefusal();
     try {
       storeIds.checkStore(stores, /* isInspection= */ true);
+      link.guard.writeRetainedSaves();
       link.guard.acceptStore(policy);
     } catch (Exception failure) {
       throw new IOException("cannot accept the store: " + failure.getMessage(), failure);

@@ -60,6 +60,9 @@ final class CheckpointSession implements ActorLocal {
   /** Whether the state that moves was saved before an outage. It follows {@link #restorerHash}. */
   private boolean isMovedStateSaved;
 
+  /** What a {@link SavedCheckpoint} in doubt passes to a successor, or no bytes. It comes last. */
+  private byte[] movedCheckpoint = NO_SCHEMA;
+
   /** Whether a restore or a deletion has replaced any state that has moved here. */
   private boolean isRestored;
 
@@ -143,6 +146,28 @@ final class CheckpointSession implements ActorLocal {
       isMovedStateSaved = isSaved;
       encodeClaim(decodeTokens());
     }
+  }
+
+  byte[] getMovedCheckpoint() {
+    return movedCheckpoint;
+  }
+
+  void setMovedCheckpoint(byte[] bytes) {
+    if (bytes.length > 0 || movedCheckpoint.length > 0) {
+      movedCheckpoint = bytes;
+      encodeClaim(decodeTokens());
+    }
+  }
+
+  /** Leaves the last state of this activation, which is ending, to {@link RetainedSaves}. */
+  void retainState(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    context.runEffect(
+        StoreEffects.RETAIN,
+        new StoreEffects.MovedWrite(
+            isClaimConfirmed ? new long[0] : listSourceTokens(),
+            createWrite(state, wakeUp),
+            rewriter != null || state == null),
+        unused -> {});
   }
 
   /** Removes the row of a name that has only been read. No call may follow. */
@@ -338,15 +363,7 @@ final class CheckpointSession implements ActorLocal {
     waitingCallbacks = List.of();
     waitingState = null;
     int sentHash = restorerHash; // A restore may change the field before the result arrives.
-    if (state != null && rewriter == null) {
-      state = state.withKeeperHash(sentHash);
-    }
-    Write write =
-        new Write(
-            writer,
-            ++sequence,
-            state == null ? null : addUnknownComponents(state).toBytes(),
-            waitingWakeUp);
+    Write write = createWrite(state, waitingWakeUp);
     byte[] schema = state == null ? NO_SCHEMA : state.schema();
     long[] sourceTokens = beginClaim();
     boolean hasMoved = sourceTokens.length > 0;
@@ -371,6 +388,13 @@ final class CheckpointSession implements ActorLocal {
     } else {
       context.runEffect(StoreEffects.LOAD_AND_SAVE, write, onFirstSaved);
     }
+  }
+
+  private Write createWrite(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    StoredState sent =
+        state != null && rewriter == null ? state.withKeeperHash(restorerHash) : state;
+    return new Write(
+        writer, ++sequence, sent == null ? null : addUnknownComponents(sent).toBytes(), wakeUp);
   }
 
   private void handleSaved(Outcome<Boolean> outcome, List<WriteCallback> callbacks) {
@@ -446,7 +470,10 @@ final class CheckpointSession implements ActorLocal {
             () -> {
               TOKENS_CODEC.encode(tokens, encoded);
               encoded.writeInt(restorerHash);
-              return (isMovedStateSaved ? encoded.writeBoolean(true) : encoded).toByteArray();
+              if (isMovedStateSaved || movedCheckpoint.length > 0) {
+                encoded.writeBoolean(isMovedStateSaved).writeBytes(movedCheckpoint);
+              }
+              return encoded.toByteArray();
             });
   }
 
@@ -457,6 +484,7 @@ final class CheckpointSession implements ActorLocal {
     }
     restorerHash = reader.getRemaining() == 0 ? 0 : reader.readInt();
     isMovedStateSaved = reader.getRemaining() > 0 && reader.readBoolean();
+    movedCheckpoint = reader.getRemaining() > 0 ? reader.readBytes() : NO_SCHEMA;
   }
 
   private long[] decodeTokens() {

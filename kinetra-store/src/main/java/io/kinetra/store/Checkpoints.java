@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * One activation's access to its checkpoint. All instances of an activation share its claim and the
  * order of its writes. If another activation holds the claim, this one is stopped and the callback
  * does not run. If the stored state's schema conflicts with the codec's, or a save would lose one
- * of its components, the actor fails and the state stays as it is.
+ * of its components, the actor fails and the state stays as it is. The last checkpoint stays in
+ * memory, and is saved again if an operator accepts a database that may lack it.
  */
 public final class Checkpoints<S> {
   static final long MIN_RETRY_NANOS = 50_000_000;
@@ -26,12 +27,14 @@ public final class Checkpoints<S> {
   private final ActorContext<?, ?> context;
   private final Codec<S> codec;
   private final CheckpointSession session;
+  private final SavedCheckpoint saved;
   private @Nullable String failure;
 
   public Checkpoints(ActorContext<?, ?> context, Codec<S> codec) {
     this.context = context;
     this.codec = codec;
     session = CheckpointSession.of(context);
+    saved = SavedCheckpoint.of(context);
   }
 
   /**
@@ -47,7 +50,7 @@ public final class Checkpoints<S> {
    * false if the store failed, in which case the write may or may not have happened.
    */
   public void save(S state, Consumer<Boolean> callback) {
-    write(StoredState.encode(codec, state).withStreams(encodeWatermarks().toPartial()), callback);
+    write(encodeState(state), callback);
   }
 
   /** Removes the checkpoint; the callback is as for {@link #save}. */
@@ -61,17 +64,45 @@ public final class Checkpoints<S> {
   }
 
   private void restore(Consumer<Optional<S>> callback, long retryNanos) {
-    session.load(
-        StoredState.getSchema(codec),
-        (bytes, rewriter) -> {
-          failure = null;
-          callback.accept(decodeState(bytes, rewriter));
-        },
+    Consumer<String> retry =
         cause -> {
           failure = cause;
           context.schedule(
               retryNanos, () -> restore(callback, Math.min(2 * retryNanos, MAX_RETRY_NANOS)));
+        };
+    StoreClaim.checkAccess(context);
+    saved.startLoad(() -> load(callback, retry), retry);
+  }
+
+  private void load(Consumer<Optional<S>> callback, Consumer<String> retry) {
+    session.load(
+        StoredState.getSchema(codec),
+        (bytes, rewriter) -> {
+          failure = null;
+          Optional<S> state = decodeState(bytes, rewriter);
+          saved.handleLoad(session.isNameNew() ? null : () -> convertToSave(bytes));
+          callback.accept(state);
+        },
+        cause -> {
+          saved.handleLoad(null);
+          retry.accept(cause);
         });
+  }
+
+  private StoredState encodeState(S state) {
+    return StoredState.encode(codec, state).withStreams(encodeWatermarks().toPartial());
+  }
+
+  /**
+   * Returns what a save of the restored {@code bytes} would write; the actor may change its copy.
+   */
+  private @Nullable StoredState convertToSave(byte @Nullable [] bytes) {
+    StoredState stored = bytes == null ? null : StoredState.fromBytes(bytes);
+    if (stored == null || stored.streams().isDeleted()) {
+      return stored;
+    }
+    S state = CodecInterceptor.runUnobserved(() -> Codecs.fromBytes(codec, stored.value()));
+    return StoredState.encode(codec, state).withStreams(stored.streams().toPartial());
   }
 
   private Optional<S> decodeState(byte @Nullable [] bytes, StateRewriter rewriter) {
@@ -116,9 +147,8 @@ public final class Checkpoints<S> {
 
   private void write(@Nullable StoredState state, Consumer<Boolean> callback) {
     Consumer<Boolean> bound = CallbackBinder.of(context).bindToInput(callback);
-    session.write(
+    saved.write(
         state,
-        null,
         cause -> {
           failure = cause;
           bound.accept(cause == null);

@@ -192,6 +192,9 @@ final class DurableActivation<S, M, R>
       // The creation has timed out. A failed start would also refuse the waiting messages.
       context.getLocal(StoreClaim.class, StoreClaim::new).confirmStart(context);
     }
+    if (reason == StopReason.LOST && !definition.isReplicated()) {
+      retainStateInDoubt(context);
+    }
     if (restored != null) {
       restored.handleStop(reason);
       if (reason == StopReason.FINISHED) {
@@ -204,18 +207,45 @@ final class DurableActivation<S, M, R>
     }
   }
 
+  /** The state is written only if an acceptance follows, so it doubts its senders already. */
+  private void retainStateInDoubt(ActorContext<M, R> context) {
+    StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+    if (!claim.isSaveInDoubt
+        || (restored == null ? migratedState.length == 0 : restored.state.isUnused())) {
+      return;
+    }
+    CheckpointSession session = CheckpointSession.of(context);
+    try {
+      if (restored == null) {
+        session.discardUnknownComponents();
+      }
+      StoredState state =
+          restored == null
+              ? StoredState.fromBytes(migratedState)
+              : Objects.requireNonNullElse(
+                  restored.writer.encodeCurrentVersion().state(), StoredState.DELETED);
+      long nowSeconds = context.getWallTime().getEpochSecond();
+      session.retainState(
+          state.withSendersInDoubt(nowSeconds, claim.epochNumber + 1),
+          createWakeUp(context, state));
+    } catch (RuntimeException unwritable) {
+      claim.reportDeferredFailure(context, unwritable);
+    }
+  }
+
+  private CheckpointStore.WakeUp createWakeUp(ActorContext<M, R> context, StoredState state) {
+    return WakeUps.limitTime(
+        WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
+        Outbox.readWakeMillis(state.streams().outbox()));
+  }
+
   /** The bytes are written as they came, so even a release that cannot read them loses nothing. */
   private void writeMigratedState(
       ActorContext<M, R> context, CheckpointSession.WriteCallback callback) {
     CheckpointSession session = CheckpointSession.of(context);
     session.discardUnknownComponents();
     StoredState state = StoredState.fromBytes(migratedState);
-    session.write(
-        state,
-        WakeUps.limitTime(
-            WakeUps.create(context, new Reminders(state.reminders()), definition.isRestarted()),
-            Outbox.readWakeMillis(state.streams().outbox())),
-        callback);
+    session.write(state, createWakeUp(context, state), callback);
   }
 
   /** The attempts to restore. Messages wait for them in an {@link InputGate}. */

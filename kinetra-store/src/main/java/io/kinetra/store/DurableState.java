@@ -158,9 +158,9 @@ final class DurableState<S> {
   }
 
   /** See {@link InputSessions#markSendersInDoubt}. It counts no change. */
-  void markSendersInDoubt(long nowSeconds) {
+  void markSendersInDoubt(long nowSeconds, long acceptedNumber) {
     if (!isUnused()) {
-      getSessions().markSendersInDoubt(nowSeconds);
+      getSessions().markSendersInDoubt(nowSeconds, acceptedNumber);
     }
   }
 

@@ -11,6 +11,7 @@ import io.kinetra.store.EpochTable.Reading;
 import io.kinetra.store.EpochTable.Witnesses;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
   final StoreEpochLink link = new StoreEpochLink(this);
   private final CheckpointStore store;
   private final CheckpointEpochTable defaultTable;
+  private final RetainedSaves retainedSaves = new RetainedSaves();
   private volatile EpochTable table;
   private volatile @Nullable Activation activation;
   private volatile StoreEpochLink.@Nullable Refusal refusal;
@@ -96,13 +98,48 @@ final class EpochGuard implements StoreEpochLink.Guard {
     for (int attempt = 1; ; attempt++) {
       awaitActivation();
       try {
-        return callInScope(operation);
+        return callInScope(() -> callAfterRetainedSaves(operation));
       } catch (Exception failure) {
         if (!EpochEndedException.isCauseOf(failure) || attempt == MAX_STEP_COUNT) {
           throw failure;
         }
       }
     }
+  }
+
+  /** Once the store has answered, it has the retained saves, unless an acceptance has preceded. */
+  private <T> T callAfterRetainedSaves(Callable<T> operation) throws Exception {
+    List<RetainedSaves.Entry> entries = retainedSaves.listEntries();
+    RetainedSaves.writeEntries(store, entries, acceptance.acceptedNumber());
+    T result = operation.call();
+    retainedSaves.removeEntries(entries);
+    return result;
+  }
+
+  /** After a takeover, the store's other user may have later states under lower tokens. */
+  void retainSaves(List<StoreEffects.MovedWrite> saves) {
+    if (!isTakenOver) {
+      long epochNumber = link.getMembership().epoch().number();
+      retainedSaves.addSaves(saves, Math.max(epochNumber, acceptance.acceptedNumber()));
+    }
+  }
+
+  @Override
+  public void writeRetainedSaves() throws Exception {
+    List<RetainedSaves.Entry> entries = retainedSaves.listEntries();
+    if (entries.isEmpty() || detectTakeover() || refusal == null) {
+      return;
+    }
+    Reading reading = callInScope(() -> table.readEpoch(link.getMembership()));
+    EpochGuard bypass = new EpochGuard(store);
+    bypass.table = table.bypassEpoch(reading);
+    bypass.wasVerified = true;
+    var unused =
+        bypass.callInScope(
+            () -> {
+              RetainedSaves.writeEntries(store, entries, Long.MAX_VALUE);
+              return true;
+            });
   }
 
   @Override
@@ -375,6 +412,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     table.setRefused(true);
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
+      retainedSaves.removeEntries(retainedSaves.listEntries());
       acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1, DecidedEpochs.NONE);
     }
     return new StoreFailure(reason.getPredicate());

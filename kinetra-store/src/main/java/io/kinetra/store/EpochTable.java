@@ -99,6 +99,11 @@ interface EpochTable {
   /** Lets operations run for as long as the store is as in {@code reading}. */
   void activate(Reading reading, StoreMembership membership) throws Exception;
 
+  /** Returns a table that lets operations run on the server of {@code reading}, in any epoch. */
+  default EpochTable bypassEpoch(Reading reading) throws Exception {
+    return this;
+  }
+
   /** Precedes each operation, and returns false if the store has left the activated epoch. */
   boolean checkActive() throws Exception;
 

@@ -298,6 +298,17 @@ final class JdbcEpochTable implements EpochTable {
             });
   }
 
+  /** It raises no counter, since those show that the database lacks saves. */
+  @Override
+  public EpochTable bypassEpoch(Reading reading) throws SQLException {
+    JdbcEpochTable table = new JdbcEpochTable(database);
+    table.active =
+        database.executeWithoutEpoch(
+            (dialect, connection) ->
+                new Active(pinServer(dialect, reading), false, LegacyWriterRows.NONE, ""));
+    return table;
+  }
+
   /** The rows are named after {@code nodeAddress}, so that restarts add none. */
   private SaveCounters selectCounters(String nodeAddress, long acceptedNumber) {
     SaveCounters current = counters;

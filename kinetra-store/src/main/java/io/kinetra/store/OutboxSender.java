@@ -225,7 +225,10 @@ final class OutboxSender {
     if (stream == null) {
       stream =
           new OutboxStream(
-              target.kind().name(), target.getName(), activation.getRandom().nextLong());
+              target.kind().name(),
+              target.getName(),
+              activation.getRandom().nextLong(),
+              claim.epochNumber);
       state.getOutbox().addStream(stream);
     }
     blockerMask = stream.getBlockerMask();
@@ -352,7 +355,7 @@ final class OutboxSender {
     InputHeader header =
         new InputHeader(
             type,
-            stream.sessionId,
+            stream.getHeaderId(type),
             message == null ? stream.getFirstSequence() : message.sequence(),
             stream.getFirstSequence(),
             false,
@@ -395,7 +398,9 @@ final class OutboxSender {
       return; // An earlier outcome of this step has finished the stop.
     }
     stream.pendingCount--;
-    if (header.sessionId() != 0 && (ack == null || ack.type() != InputAck.Type.ENDED)) {
+    if (header.type() != InputHeader.Type.OPEN
+        && header.sessionId() != 0
+        && (ack == null || ack.type() != InputAck.Type.ENDED)) {
       stream.lastSentSequence = Math.max(stream.lastSentSequence, header.sequence());
     }
     if (ack != null) {
@@ -438,7 +443,7 @@ final class OutboxSender {
         if (header.type() == InputHeader.Type.CLOSE) {
           removeStream(stream);
         } else {
-          handleSessionEnd(stream, ack.outcome());
+          handleSessionEnd(stream, header, ack.outcome());
         }
       }
     }
@@ -470,8 +475,10 @@ final class OutboxSender {
     return stream.isCallbackDelayed;
   }
 
-  private void handleSessionEnd(OutboxStream stream, InputOutcome outcome) {
-    boolean isInDoubt = stream.sessionId != 0 && outcome.type() == InputOutcome.Type.UNKNOWN;
+  private void handleSessionEnd(OutboxStream stream, InputHeader header, InputOutcome outcome) {
+    boolean isInDoubt =
+        (stream.sessionId != 0 || header.type() == InputHeader.Type.OPEN)
+            && outcome.type() == InputOutcome.Type.UNKNOWN;
     if (isInDoubt && tryDelayCallback(stream)) {
       return;
     }

@@ -7,6 +7,7 @@ import io.kinetra.core.actor.InputAck;
 import io.kinetra.core.actor.RawCodec;
 import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.InputHeader;
 import io.kinetra.core.codec.MessageSchema;
 import io.kinetra.core.codec.TraceParent;
 import io.kinetra.core.codec.WireReader;
@@ -49,6 +50,10 @@ final class OutboxStream {
   }
 
   private static final int MAX_MESSAGE_COUNT = 1_024;
+
+  /** A stream's sequences begin with the store's epoch at its creation in their upper bits. */
+  private static final int EPOCH_SHIFT = 40;
+
   private static final int MAX_BYTE_COUNT = 256 << 10;
   private static final int MAX_CYCLE_MESSAGE_COUNT = 65_536;
 
@@ -67,7 +72,7 @@ final class OutboxStream {
   /** Whether it has had no message since the last sweep. */
   boolean isIdle;
 
-  private long nextSequence = 1;
+  private long nextSequence;
   private long byteCount;
 
   // The remaining fields are not stored.
@@ -105,8 +110,10 @@ final class OutboxStream {
   /** That of the receiver's last failure, until this stream is empty; see {@link InputAck}. */
   long indirectBlockerMask;
 
-  OutboxStream(String kindName, String name, long id) {
+  /** {@code epochNumber} is the sender's {@link StoreClaim#epochNumber}. */
+  OutboxStream(String kindName, String name, long id, long epochNumber) {
     this.id = id;
+    nextSequence = (epochNumber << EPOCH_SHIFT) + 1;
     target =
         ActorKind.<byte[], byte[]>of(
                 kindName,
@@ -122,6 +129,16 @@ final class OutboxStream {
 
   long getFirstSequence() {
     return nextSequence - messages.size();
+  }
+
+  /**
+   * Returns the session id of a transmission. An open has none, and instead names the epoch of a
+   * restored stream, whose row an acceptance may have taken back to before its first session.
+   */
+  long getHeaderId(InputHeader.Type type) {
+    return type == InputHeader.Type.OPEN && !messages.isEmpty() && messages.element().isRestored()
+        ? nextSequence >>> EPOCH_SHIFT
+        : sessionId;
   }
 
   boolean isHalfFull() {
@@ -214,7 +231,7 @@ final class OutboxStream {
 
   static OutboxStream read(WireReader reader, List<MessageSchema> schemas) {
     OutboxStream stream =
-        new OutboxStream(reader.readString(), reader.readString(), reader.readLong());
+        new OutboxStream(reader.readString(), reader.readString(), reader.readLong(), 0);
     stream.sessionId = reader.readLong();
     stream.isClosing = reader.readBoolean();
     stream.isIdle = reader.readBoolean();

@@ -97,7 +97,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   /** No output of a replicated actor waits for this write, because its copies have the state. */
   private void saveAgain(boolean areSendersInDoubt) {
     if (areSendersInDoubt) {
-      state.markSendersInDoubt(getWallTime().getEpochSecond());
+      state.markSendersInDoubt(getWallTime().getEpochSecond(), claim.epochNumber);
     }
     if (definition.isReplicated()) {
       state.markSessionsChanged();
@@ -186,6 +186,7 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
           writer.readSnapshot(reader);
           lastActivityNanos = reader.readSignedVarLong();
           ActorFields.restoreFields(actor, reader.readBytes());
+          claim.epochNumber = reader.getRemaining() == 0 ? 0 : reader.readVarLong();
           getOutboxSender().resumeFromSnapshot();
           isPersistRequested = false;
           isStateSet = true;
@@ -207,9 +208,8 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
     WireWriter snapshot = new WireWriter();
     state.writeSnapshot(snapshot);
     writer.writeSnapshot(snapshot);
-    return snapshot
-        .writeSignedVarLong(lastActivityNanos)
-        .writeBytes(ActorFields.saveFields(actor))
+    snapshot.writeSignedVarLong(lastActivityNanos).writeBytes(ActorFields.saveFields(actor));
+    return (claim.epochNumber == 0 ? snapshot : snapshot.writeVarLong(claim.epochNumber))
         .toByteArray();
   }
 

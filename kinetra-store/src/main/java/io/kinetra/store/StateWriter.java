@@ -461,7 +461,7 @@ final class StateWriter {
     }
   }
 
-  private EncodedVersion encodeCurrentVersion() {
+  EncodedVersion encodeCurrentVersion() {
     if (isFrozen) {
       return Objects.requireNonNull(pending, "a frozen writer has no version to write");
     }

@@ -60,6 +60,15 @@ final class StoreEffects {
           1,
           LOAD_AND_SAVE.timeout());
 
+  /** Adds to the node's {@link RetainedSaves}, without a call to the store. */
+  static final Effect<MovedWrite, Boolean> RETAIN =
+      new Effect<>(
+          Call.RETAIN_EFFECT_NAME,
+          TRANSFER_AND_SAVE.inputCodec(),
+          Codecs.BOOLEAN,
+          1,
+          LOAD_AND_SAVE.timeout());
+
   record TakenWakeUps(List<String> names, long leaseEndMillis) {}
 
   static final Effect<CheckpointStore.Poll, TakenWakeUps> TAKE_WAKE_UPS =
@@ -108,6 +117,12 @@ final class StoreEffects {
                   store.releaseAll(writers);
                   return Collections.nCopies(writers.size(), true);
                 }))
+        .addBatchEffect(
+            RETAIN,
+            saves -> {
+              guard.retainSaves(saves);
+              return Collections.nCopies(saves.size(), true);
+            })
         .addEffect(
             TAKE_WAKE_UPS,
             poll ->
@@ -118,7 +133,7 @@ final class StoreEffects {
             new FencedStores.CheckpointHandler(
                 store,
                 guard.link,
-                CheckpointSession::of,
+                SavedCheckpoint::openSession,
                 hasWakeUps,
                 StoreValidation.overridesMethod(target, "getStoreId"),
                 target instanceof JdbcCheckpointStore));

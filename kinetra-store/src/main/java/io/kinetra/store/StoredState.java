@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.InputSessions;
 import io.kinetra.core.actor.SelfDescribingActor;
 import io.kinetra.core.codec.CodecInterceptor;
 import io.kinetra.core.codec.DiscardDecision;
@@ -44,6 +45,12 @@ record StoredState(
   static final int OPEN_VERSION = 127;
 
   private static final byte[] EMPTY = {};
+
+  /** A deleted checkpoint, to which streams can be added. */
+  static final StoredState DELETED =
+      new StoredState(EMPTY, EMPTY, EMPTY)
+          .withStreams(new StoredStreams(EMPTY, EMPTY, true, false));
+
   private static final int PLAIN_VERSION = 1;
   private static final int DECISION_VERSION = 2;
   private static final int STREAMS_VERSION = 3;
@@ -148,6 +155,16 @@ record StoredState(
 
   StoredState withStreams(StoredStreams newStreams) {
     return new StoredState(value, schema, reminders, keeperHash, decision, newStreams);
+  }
+
+  /** See {@link InputSessions#markSendersInDoubt}. */
+  StoredState withSendersInDoubt(long nowSeconds, long acceptedNumber) {
+    InputSessions sessions = new InputSessions();
+    sessions.replaceAll(streams.sessions());
+    sessions.markSendersInDoubt(nowSeconds, acceptedNumber);
+    return withStreams(
+        new StoredStreams(
+            sessions.toBytes(), streams.outbox(), streams.isDeleted(), streams.isStopped()));
   }
 
   StoredState withKeeperHash(int hash) {

@@ -78,11 +78,16 @@ abstract class AcceptanceFixture {
   }
 
   void startCluster(int nodeCount) {
-    kind = definition.toKind();
+    startCluster(nodeCount, List.of(definition.toKind()));
+  }
+
+  /** The first of {@code kinds} is that of the wallets. */
+  void startCluster(int nodeCount, List<ActorKind<Long, Long>> kinds) {
+    kind = kinds.get(0);
     cluster =
         SimulatedCluster.builder(seed, nodeCount)
             .addNodeApplication(node -> store.connect(() -> isCutOff || node == cutOffNode))
-            .addApplication(builder -> builder.addKind(kind))
+            .addApplication(builder -> kinds.forEach(builder::addKind))
             .start();
     runSeconds(5);
     assertThat(askAll(10)).containsOnly(10L);
@@ -131,7 +136,7 @@ abstract class AcceptanceFixture {
   void assertStoredCoins(long expected) {
     stopCluster();
     for (int index = 0; index < NAME_COUNT; index++) {
-      byte[] row = store.primary.load(new Writer("wallet", "w" + index, Long.MAX_VALUE)).state();
+      byte[] row = store.primary.load(new Writer(kind.name(), "w" + index, Long.MAX_VALUE)).state();
       assertThat(Codecs.LONG.decode(new WireReader().wrap(row))).isEqualTo(expected);
     }
     assertThat(lostStates).isEmpty();

@@ -85,12 +85,17 @@ final class StandbyStore {
     primary = standby;
   }
 
-  /** Does what {@code kinetra store accept} makes a member of {@code cluster} do. */
+  /** Does what {@code kinetra store accept} makes the members of {@code cluster} do. */
   void acceptStore(SimulatedCluster cluster) throws Exception {
     acceptStore(cluster, /* policy= */ null);
   }
 
   void acceptStore(SimulatedCluster cluster, FinalStatePolicy policy) throws Exception {
+    for (SimulatedProcess member : cluster.getProcesses()) {
+      if (member.findStoreLink().guard.findRefusal() != null) {
+        member.findStoreLink().guard.writeRetainedSaves();
+      }
+    }
     SimulatedProcess process = cluster.getProcesses().get(0);
     ClusterState state = process.getClusterState();
     StoreEpochLink link =

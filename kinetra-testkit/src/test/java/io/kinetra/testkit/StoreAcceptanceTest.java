@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What remains of confirmed saves when an operator accepts a database that lacks them. */
 class StoreAcceptanceTest extends AcceptanceFixture {
@@ -258,12 +257,23 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertUnknownAfterRepeat(isReplicated, /* isSessionStored= */ true);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K16: a stored stream without a session does not show that it precedes an acceptance",
-      withExceptions = AssertionError.class)
-  void reportsARepeatAsUnknownAlthoughTheSendersRowLacksTheSession() throws Exception {
-    assertUnknownAfterRepeat(/* isReplicated= */ false, /* isSessionStored= */ false);
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void reportsARepeatAsUnknownAlthoughTheSendersRowLacksTheSession(boolean isReplicated)
+      throws Exception {
+    assertUnknownAfterRepeat(isReplicated, /* isSessionStored= */ false);
+  }
+
+  /** The receiver's node learns of the acceptance from the member that runs its calls. */
+  @ParameterizedTest(name = "isSessionStored={0}, clusterSeed={1}")
+  @CsvSource({"true, 1", "true, 2", "true, 3", "false, 1", "false, 2", "false, 3"})
+  void reportsARepeatAsUnknownOnANodeThatForwardsItsCalls(boolean isSessionStored, long clusterSeed)
+      throws Exception {
+    seed = clusterSeed;
+    startCluster(3);
+    cutOffNode = findHost("w0");
+    runSeconds(10);
+    assertUnknownAfterPayment(isSessionStored);
   }
 
   /** The receiver's host crashes, and each delay ends at another step of the delivery. */
@@ -323,6 +333,10 @@ class StoreAcceptanceTest extends AcceptanceFixture {
       throws Exception {
     definition = isReplicated ? definition.withReplication() : definition;
     startCluster(3);
+    assertUnknownAfterPayment(isSessionStored);
+  }
+
+  private void assertUnknownAfterPayment(boolean isSessionStored) throws Exception {
     store.lastReplicatedName = isSessionStored ? null : "payer";
     ask("payer", PAY);
     cluster.runFor(Duration.ofMillis(300));
@@ -338,12 +352,14 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a replicated sender that has lost its state repeats the message despite the mark",
-      withExceptions = AssertionError.class)
-  void repeatsNoReplicatedMessageAfterRestartsBeforeTheAcceptance() throws Exception {
-    seed = 3;
+  /**
+   * The seed decides whether the repeat reaches the receiver before its node has read the epoch.
+   */
+  @ParameterizedTest(name = "clusterSeed={0}")
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void repeatsNoReplicatedMessageAfterRestartsBeforeTheAcceptance(long clusterSeed)
+      throws Exception {
+    seed = clusterSeed;
     definition = definition.withReplication();
     repeatsNoDurableMessageAfterRestartsBeforeTheAcceptance();
   }

@@ -88,6 +88,12 @@ record StoreAcceptance(ClusterClient client, List<NodeAddress> members) {
 
   private void sendAcceptance(List<Check> refusals, @Nullable FinalStatePolicy policy)
       throws IOException, InterruptedException {
+    // From the acceptance on, a successor's restore would fence these writes.
+    for (Check refusal : refusals) {
+      if (refusal.supportsPolicy()) {
+        client.admin().call(refusal.address(), AdminCommands.WRITE_RETAINED_SAVES, "");
+      }
+    }
     Check target =
         refusals.stream().filter(Check::supportsPolicy).findFirst().orElse(refusals.get(0));
     client

@@ -107,6 +107,7 @@ final class ActivationLifecycle {
     if (input instanceof Input.Start start) {
       start(activation, start);
     } else if (input instanceof Input.Stop stop) {
+      StoreClaim.handleStop(activation, stop);
       end(activation, stop.reason, stop.winner, null, null);
     } else if (input instanceof HandOver handOver && !handOver.isFinished()) {
       activation.getExtras().handOver = handOver.replace(activation.getExtras().handOver);
@@ -133,6 +134,9 @@ final class ActivationLifecycle {
     }
     if (start.claim != null) {
       activation.getLocal(StoreClaim.class, StoreClaim::new).encoded = start.claim;
+    }
+    if (start.storeEpochNumber != 0) {
+      activation.getLocal(StoreClaim.class, StoreClaim::new).epochNumber = start.storeEpochNumber;
     }
     if (start.isForClose && activation.actor instanceof SessionKeeper) {
       activation.getLocal(StoreClaim.class, StoreClaim::new).isStartedForClose = true;

@@ -37,6 +37,11 @@ public final class Call<T> extends Input implements Output {
   /** Names the removal of a claim under which nothing was saved. Its failure loses nothing. */
   public static final String RELEASE_EFFECT_NAME = STORE_EFFECT_PREFIX + "release";
 
+  /**
+   * Names the call in which an ending activation leaves its state to its node. It needs no lease.
+   */
+  public static final String RETAIN_EFFECT_NAME = STORE_EFFECT_PREFIX + "retain";
+
   /** Why a call has failed while the checkpoint store finishes others. */
   public static final String STORE_BUSY_CAUSE = "the checkpoint store is busy";
 
@@ -220,5 +225,10 @@ public final class Call<T> extends Input implements Output {
               : new Outcome.Ok<>(value, ok.host(), ok.fencingToken());
     }
     callback.accept((Outcome<T>) decoded);
+  }
+
+  /** See {@link #RETAIN_EFFECT_NAME}. */
+  public boolean isRetention() {
+    return type == Type.EFFECT && getEffect().name().equals(RETAIN_EFFECT_NAME);
   }
 }

@@ -106,6 +106,9 @@ public abstract class Input {
     /** Whether the message that has started the actor only closes a durable sender's session. */
     public boolean isForClose;
 
+    /** See {@link StoreClaim#epochNumber}. It is 0 unless the kind is durable. */
+    public long storeEpochNumber;
+
     public Start(StartReason reason, byte @Nullable [] state, byte @Nullable [] claim) {
       this(reason, state, claim, null);
     }
@@ -147,17 +150,27 @@ public abstract class Input {
 
     public final Cause cause;
 
+    /** For {@link Cause#ACCEPTANCE}, the store's epoch that has begun with it, and else 0. */
+    public final long acceptedNumber;
+
     private final Consumer<ActorContext<?, ?>> sessionOpener;
 
     /** See {@link FencedStores#openSession} for {@code sessionOpener}. */
     public ClaimCheck(Cause cause, Consumer<ActorContext<?, ?>> sessionOpener) {
+      this(cause, 0, sessionOpener);
+    }
+
+    public ClaimCheck(
+        Cause cause, long acceptedNumber, Consumer<ActorContext<?, ?>> sessionOpener) {
       this.cause = cause;
+      this.acceptedNumber = acceptedNumber;
       this.sessionOpener = sessionOpener;
     }
 
     void checkClaim(ActorContext<?, ?> context) {
       sessionOpener.accept(context);
       StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
+      claim.epochNumber = Math.max(claim.epochNumber, acceptedNumber);
       switch (cause) {
         case MERGE -> claim.checker.run();
         case PERIOD -> claim.periodicChecker.run();
@@ -172,6 +185,9 @@ public abstract class Input {
   public static final class Stop extends Input {
     public final StopReason reason;
     public final @Nullable Owner winner;
+
+    /** The store's epoch if the store may lack this activation's saves, and otherwise 0. */
+    public long doubtedEpochNumber;
 
     public Stop(StopReason reason, @Nullable Owner winner) {
 

@@ -77,8 +77,8 @@ public final class InputSessions implements ActorLocal, SessionTable {
    * Records that the checkpoints of senders may go back to before they closed their sessions here,
    * as they do on an accepted database.
    */
-  public void markSendersInDoubt(long nowSeconds) {
-    getSenders().markInDoubt(nowSeconds);
+  public void markSendersInDoubt(long nowSeconds, long acceptedNumber) {
+    getSenders().markInDoubt(nowSeconds, acceptedNumber);
   }
 
   SessionTable getTable(InputHeader.Origin origin) {

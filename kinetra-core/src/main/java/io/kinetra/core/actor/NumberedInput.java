@@ -11,6 +11,7 @@ import io.kinetra.core.codec.StreamStamp;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.random.SeededRandom;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -242,9 +243,12 @@ public final class NumberedInput<M, R> implements Reply<R> {
       if (session != null) {
         getTable().removeSession(streamId);
       }
-      boolean isInDoubt =
-          isFromActor() && host.getSessions().getSenders().mayBeEvicted(header.sessionId());
-      sendWhenSaved(InputAck.Type.ENDED, isInDoubt ? EVICTED : InputOutcome.APPLIED);
+      if (isFromActor()) {
+        sendUnlessInDoubt(
+            senders -> senders.mayBeEvicted(header.sessionId()), InputAck.Type.ENDED, 0);
+      } else {
+        sendWhenSaved(InputAck.Type.ENDED, InputOutcome.APPLIED);
+      }
     } else if (header.sequence() <= session.lastSequence) {
       repeatOutcome(session);
     } else if (header.sequence() > session.lastSequence + 1
@@ -326,6 +330,12 @@ public final class NumberedInput<M, R> implements Reply<R> {
     InputSession session = getTable().openSession(streamId, header, newId, nowSeconds);
     if (session == null) {
       refuseTransmission(Refusal.OVERLOADED, "the actor has no room for another input session");
+    } else if (isFromActor() && !session.isUsed && header.sessionId() != 0) {
+      // The sender's row may precede a session that has applied its messages, and been closed.
+      sendUnlessInDoubt(
+          senders -> header.sessionId() < senders.getAcceptedNumber(),
+          InputAck.Type.OPENED,
+          session.id);
     } else if (isFromActor()) {
       // If the session is lost before its first message, the sender opens another.
       sendAck(InputAck.Type.OPENED, session.id, InputOutcome.APPLIED);
@@ -490,6 +500,19 @@ public final class NumberedInput<M, R> implements Reply<R> {
       host.sendWhenSaved(
           () -> sendAck(type, 0, sent), header.isReplyExpected() || header.isProbe());
     }
+  }
+
+  /** The actor may learn of an acceptance only during the write, so the test follows that. */
+  private void sendUnlessInDoubt(
+      Predicate<SenderSessions> isInDoubt, InputAck.Type type, long sessionId) {
+    host.sendWhenStored(
+        () -> {
+          if (isInDoubt.test(host.getSessions().getSenders())) {
+            sendAck(InputAck.Type.ENDED, 0, EVICTED);
+          } else {
+            sendAck(type, sessionId, InputOutcome.APPLIED);
+          }
+        });
   }
 
   private void sendAck(InputAck.Type type, long sessionId, InputOutcome sent) {

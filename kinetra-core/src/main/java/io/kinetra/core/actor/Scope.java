@@ -294,7 +294,8 @@ abstract class Scope implements ActorSystem, CallbackBinder {
     checkAccess();
     bindCall(call);
     long maxBytes = executor.environment.maxMessageBytes() + call.getExtraBytes();
-    Refusal refusal = canSend() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
+    Refusal refusal =
+        canSend() || call.isRetention() ? encode(codec, payload, maxBytes) : Refusal.UNAVAILABLE;
     if (refusal == null) {
       if (trySendEncoded(call)) {
         return;

@@ -33,7 +33,10 @@ final class SenderSessions implements SessionTable {
   private final Long2ObjectLinkedOpenHashMap<InputSession> sessions =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
-  /** The highest id of a session that may have ended without its sender knowing, or 0. */
+  /**
+   * The highest id of a session that may have ended without its sender knowing, or 0. After an
+   * acceptance, its lower half is twice that epoch's number; that of a session's id is odd.
+   */
   private long highestEvictedId;
 
   boolean isEmpty() {
@@ -44,9 +47,22 @@ final class SenderSessions implements SessionTable {
     return !sessions.isEmpty();
   }
 
-  /** Treats each session that has been opened so far, and is missing, as evicted. */
-  void markInDoubt(long nowSeconds) {
-    highestEvictedId = (getIdSeconds(nowSeconds + CLOCK_MARGIN_SECONDS) + 1) << Integer.SIZE;
+  /**
+   * Treats each session that has been opened so far, and is missing, as evicted, because the
+   * store's epoch {@code acceptedNumber} has begun with an acceptance.
+   */
+  void markInDoubt(long nowSeconds, long acceptedNumber) {
+    setMark(getIdSeconds(nowSeconds + CLOCK_MARGIN_SECONDS) + 1, acceptedNumber);
+  }
+
+  private void setMark(long idSeconds, long acceptedNumber) {
+    highestEvictedId =
+        idSeconds << Integer.SIZE | Integer.toUnsignedLong((int) acceptedNumber << 1);
+  }
+
+  /** Returns the latest acceptance through which this actor has kept its state, or 0. */
+  long getAcceptedNumber() {
+    return (highestEvictedId & 1) == 0 ? (int) highestEvictedId >>> 1 : 0;
   }
 
   /** Returns the upper half of a new session's id, which exceeds {@link #highestEvictedId}. */
@@ -95,7 +111,9 @@ final class SenderSessions implements SessionTable {
       return false;
     }
     long evictedId = sessions.removeFirst().id;
-    highestEvictedId = mayBeEvicted(evictedId) ? highestEvictedId : evictedId;
+    if (!mayBeEvicted(evictedId)) {
+      setMark((evictedId >>> Integer.SIZE) + 1, getAcceptedNumber());
+    }
     return true;
   }
 

@@ -34,6 +34,12 @@ public final class StoreClaim implements ActorLocal {
   /** See {@link Input.Start#isForClose}. */
   public boolean isStartedForClose;
 
+  /**
+   * The store's epoch at the start or at the latest acceptance since, or 0 if it is unknown. What
+   * the activation saves from now on is in no database that an earlier acceptance has taken.
+   */
+  public long epochNumber;
+
   /** Whether the actor's stop for a shutdown writes its unsaved changes. */
   public boolean isWrittenAtShutdown;
 
@@ -118,6 +124,14 @@ public final class StoreClaim implements ActorLocal {
   public void stopAsFenced(ActorContext<?, ?> context) {
     isFenced = true;
     context.stop();
+  }
+
+  static void handleStop(Activation<?, ?> activation, Input.Stop stop) {
+    if (stop.doubtedEpochNumber != 0 && activation.hasStoreClaim()) {
+      StoreClaim claim = activation.getLocal(StoreClaim.class, StoreClaim::new);
+      claim.isSaveInDoubt = true;
+      claim.epochNumber = Math.max(claim.epochNumber, stop.doubtedEpochNumber);
+    }
   }
 
   /** Returns the reason of a stop that an activation with {@code claim} has requested. */

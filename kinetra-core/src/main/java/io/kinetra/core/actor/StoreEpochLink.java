@@ -30,6 +30,12 @@ public final class StoreEpochLink {
      */
     void acceptStore(@Nullable FinalStatePolicy policy) throws Exception;
 
+    /**
+     * Precedes an acceptance. Writes the states of activations that have ended during the outage to
+     * the refused database, where no successor can have claimed their names yet.
+     */
+    void writeRetainedSaves() throws Exception;
+
     /** Keeps the node able to tell whether the store has gone back. Call it once a second. */
     void renewRecord() throws Exception;
 

@@ -74,6 +74,10 @@ public record RecordedInput(
   }
 
   private static final List<Type> TYPES = List.of(Type.values());
+  // The flags of a start.
+  private static final int STATE_FLAG = 1;
+  private static final int EPOCH_FLAG = 2;
+
   private static final int READY_FLAG = 0x80;
 
   /** The forms of an outcome. */
@@ -110,7 +114,9 @@ public record RecordedInput(
       case START -> {
         random.setState(body.readLong());
         StartReason reason = StartReason.valueOf(body.readString());
-        byte[] state = body.readBoolean() ? body.readBytes() : null;
+        int flags = body.readUnsignedByte();
+        long storeEpochNumber = (flags & EPOCH_FLAG) == 0 ? 0 : body.readVarLong();
+        byte[] state = (flags & STATE_FLAG) == 0 ? null : body.readBytes();
         boolean isForClose = state == null && body.getRemaining() > 0;
         byte[] claim = body.getRemaining() == 0 ? new byte[0] : body.readBytes();
         Input.Start start =
@@ -120,14 +126,23 @@ public record RecordedInput(
                 claim.length == 0 ? null : claim,
                 body.getRemaining() == 0 ? null : StateArrival.read(body));
         start.isForClose = isForClose;
+        start.storeEpochNumber = storeEpochNumber;
         yield start;
       }
       case SUSPEND -> new Input.Suspend();
       case RESUME -> new Input.Resume();
-      case STOP -> new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
+      case STOP -> {
+        Input.Stop stop = new Input.Stop(StopReason.valueOf(body.readString()), readOwner(body));
+        stop.doubtedEpochNumber = body.getRemaining() == 0 ? 0 : body.readVarLong();
+        yield stop;
+      }
       case CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.MERGE, stores::openSession);
       case PERIODIC_CLAIM_CHECK -> new ClaimCheck(ClaimCheck.Cause.PERIOD, stores::openSession);
-      case STORE_ACCEPTED -> new ClaimCheck(ClaimCheck.Cause.ACCEPTANCE, stores::openSession);
+      case STORE_ACCEPTED ->
+          new ClaimCheck(
+              ClaimCheck.Cause.ACCEPTANCE,
+              body.getRemaining() == 0 ? 0 : body.readVarLong(),
+              stores::openSession);
       case STORE_POSSIBLY_ACCEPTED ->
           new ClaimCheck(ClaimCheck.Cause.POSSIBLE_ACCEPTANCE, stores::openSession);
       case SAVES_IN_DOUBT -> new ClaimCheck(ClaimCheck.Cause.DOUBT, stores::openSession);
@@ -231,7 +246,12 @@ public record RecordedInput(
       writer
           .writeLong(activation.getRandom().getState())
           .writeString(start.reason.name())
-          .writeBoolean(start.state != null);
+          .writeByte(
+              (start.state == null ? 0 : STATE_FLAG)
+                  | (start.storeEpochNumber == 0 ? 0 : EPOCH_FLAG));
+      if (start.storeEpochNumber != 0) {
+        writer.writeVarLong(start.storeEpochNumber);
+      }
       if (start.state != null) {
         writer.writeBytes(start.state);
       }
@@ -242,8 +262,11 @@ public record RecordedInput(
       if (start.arrival != null) {
         start.arrival.write(writer);
       }
+    } else if (type == Type.STORE_ACCEPTED) {
+      writer.writeVarLong(((ClaimCheck) input).acceptedNumber);
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);
+      writer.writeVarLong(stop.doubtedEpochNumber);
     } else if (type.isCallback()) {
       writeCallback(writer.writeVarLong(takeHandle(input, handles)), input);
     }

@@ -4,6 +4,7 @@ import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
 import io.kinetra.core.DataLoop;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.ControlLoop;
@@ -37,6 +38,7 @@ public final class SimulatedProcess {
   private ClusterState state = ClusterState.INITIAL;
   private View sharedView = View.EMPTY;
   private ProcessObserver observer = ProcessObserver.NONE;
+  private @Nullable StoreEpochLink storeLink;
   private int maxWireVersion;
   private boolean isPaused;
 
@@ -73,6 +75,11 @@ public final class SimulatedProcess {
   /** Returns the data loop's trace, to which a workload adds its events. */
   public NodeTrace getDataTrace() {
     return dataTrace;
+  }
+
+  /** Returns what an operator's commands reach of the checkpoint store, or null without one. */
+  public @Nullable StoreEpochLink findStoreLink() {
+    return storeLink;
   }
 
   /** Returns the control loop, for inspection only. */
@@ -146,6 +153,7 @@ public final class SimulatedProcess {
     List<Application> applications = software.createApplications(this);
     ApplicationCatalog catalog =
         software.getStoreScope().callTask(() -> ApplicationCatalog.of(applications));
+    storeLink = catalog.fencedStores.findEpochLink();
     NodeIdentity identity =
         bareIdentity.withDeployment(
             catalog

@@ -100,6 +100,9 @@ final class Activations extends DataComponent {
     placement.applyKindAnchor(actor, actor.hostedKind.kind);
     Input.Start start = createStart(actor, reason, cause);
     start.isForClose = isForClose;
+    if (ApplicationCatalog.isDurable(actor.hostedKind.kind)) {
+      start.storeEpochNumber = actor.hostedKind.runtime.acceptances.getEpochNumber();
+    }
     mailboxes.add(actor, start);
   }
 
@@ -191,7 +194,12 @@ final class Activations extends DataComponent {
       completeStart(actor, Refusal.ALREADY_EXISTS);
     } else if (!actor.isEnded()) {
       end(actor, HostedActor.LOST, StopReason.LOST, null, null);
-      addUrgentInput(actor, new Input.Stop(StopReason.LOST, winner));
+      ActorRuntime runtime = actor.hostedKind.runtime;
+      Input.Stop stop = new Input.Stop(StopReason.LOST, winner);
+      if (runtime.claimChecks.areSavesInDoubt()) {
+        stop.doubtedEpochNumber = runtime.acceptances.getEpochNumber();
+      }
+      addUrgentInput(actor, stop);
     }
   }
 

@@ -261,9 +261,9 @@ final class ClaimChecks extends DataComponent {
   private void addCheck(@Nullable HostedActor actor) {
     if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
       boolean isGuess = cause == Cause.ACCEPTANCE && !isAcceptanceCertain;
-      mailboxes.addFirst(
-          actor,
-          new Input.ClaimCheck(isGuess ? Cause.POSSIBLE_ACCEPTANCE : cause, stores::openSession));
+      Cause actorCause = isGuess ? Cause.POSSIBLE_ACCEPTANCE : cause;
+      long number = actorCause == Cause.ACCEPTANCE ? acceptances.getReadAcceptedNumber() : 0;
+      mailboxes.addFirst(actor, new Input.ClaimCheck(actorCause, number, stores::openSession));
     }
   }
 

@@ -306,7 +306,7 @@ final class OutputDispatcher extends DataComponent {
       handleReplicaCall(source, call);
     } else if (source != null && source.activation.isEnded() && effects.isStoreWrite(call)) {
       effects.finalWrites.add(source, call);
-    } else if (!canSend) {
+    } else if (!canSend && !call.isRetention()) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE));
     } else if (call.isCallOf(ReplicaEffects.DECIDE_LOSS)) {
       inheritances.decideLoss(call);

@@ -218,7 +218,12 @@ public final class StoreForwarder extends DataComponent {
     }
     peerProbeId = result.id() == peerProbeId ? 0 : peerProbeId;
     if (isCall) {
-      listener.handleResult(result.id(), new EffectResult(result.isSuccess(), result.bytes()));
+      // The peer may have run it after an acceptance, of which the caller must learn first.
+      listener.handleResult(
+          result.id(),
+          acceptances.isAwaitingEpoch()
+              ? NO_ANSWER
+              : new EffectResult(result.isSuccess(), result.bytes()));
     }
   }
 
@@ -237,7 +242,8 @@ public final class StoreForwarder extends DataComponent {
     return effectName.startsWith(ApplicationCatalog.STORE_EFFECT_PREFIX)
         && catalog.fencedStores.hasCheckpoints()
         && !effectName.equals(PROBE_NAME)
-        // These two can succeed without a call to the store.
+        // These can succeed without a call to the store.
+        && !effectName.equals(Call.RETAIN_EFFECT_NAME)
         && !effectName.equals(Call.RELEASE_EFFECT_NAME)
         && (catalog.fencedStores.hasWakeUps() || !effectName.equals(POLL_NAME));
   }
