@@ -538,6 +538,35 @@ addRule("holds the inputs of further actors until a channel is idle", async (fix
   await first.expectNoFrame();
 });
 
+addRule("lets a channel that is never idle yield its slot to a held one", async (fixture) => {
+  const { first, client } = fixture;
+  const [earlier] = await beginInputs(fixture, ["earlier"]);
+  for (const channel of [2, 3, 4]) {
+    client.watch(`match/${channel}`);
+    await first.expectFrame({ type: "WATCH", channel });
+  }
+  void client.sendInput("match/5", "move", "held");
+  const later = client.sendInput(ACTOR, "move", "later");
+  await client.tell(ACTOR, "move", "marker");
+  await first.expectFrame({ type: "REQUEST", body: "marker" });
+
+  first.send({ type: "OUTCOME", channel: 1, sequence: 1 });
+  await first.expectFrame({ type: "CLOSE", channel: 1 });
+  for (const [channel, actor, body] of [
+    [5, "match/5", "held"],
+    [6, ACTOR, "later"],
+  ]) {
+    await first.expectFrame({ type: "BEGIN", channel, actor, session: "" });
+    first.send({ type: "SESSION", channel, session: "one" });
+    await first.expectFrame({ type: "INPUT", channel, sequence: 1, body });
+    first.send({ type: "OUTCOME", channel, sequence: 1 });
+    if (channel === 5) {
+      await first.expectFrame({ type: "CLOSE", channel });
+    }
+  }
+  assert.deepEqual([(await earlier)?.status, (await later).status], ["ok", "ok"]);
+});
+
 addRule("closes the socket of each upgrade that is refused", async ({ first, second }) => {
   const sockets = new Set();
   let attemptCount = 0;

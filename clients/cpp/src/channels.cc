@@ -53,6 +53,17 @@ void Channels::AdmitHeldChannels() {
   }
 }
 
+void Channels::YieldSlot(std::uint64_t number) {
+  auto node = input_channels_by_number_.extract(number);
+  SendFrame(EncodeClose(number));
+  const std::uint64_t successor = next_number_++;
+  const std::string& actor = node.mapped().GetActor();
+  input_numbers_by_actor_[actor] = successor;
+  held_numbers_.insert(successor);
+  input_channels_by_number_.try_emplace(successor, successor, actor, window_)
+      .first->second.TakeWaitingInputs(node.mapped());
+}
+
 void Channels::AddWatch(std::uint64_t number, std::string actor, WatchListener listener) {
   if (const std::optional<Outcome> refusal = CheckActor(actor)) {
     listener.on_refused(*refusal);
@@ -130,7 +141,12 @@ bool Channels::HandleFrame(const GatewayFrame& frame) {
     if (!inputs->second.HandleFrame(frame)) {
       return false;
     }
-    FlushInputs(inputs->first, inputs->second);
+    if (frame.type == FrameType::kOutcome && !held_numbers_.empty() &&
+        inputs->second.HasOnlyWaitingInputs()) {
+      YieldSlot(inputs->first);
+    } else {
+      FlushInputs(inputs->first, inputs->second);
+    }
     AdmitHeldChannels();
     return true;
   }
@@ -215,7 +231,8 @@ std::unique_ptr<ReceiverChannel> Channels::TakeReceiver(std::uint64_t number) {
 
 void Channels::FlushInputs(std::uint64_t number, InputChannel& channel) {
   if (socket_ != nullptr && held_numbers_.count(number) == 0) {
-    channel.FlushInputs(*socket_, std::min(limits_.max_body_size, limits_.window_size));
+    channel.FlushInputs(*socket_, std::min(limits_.max_body_size, limits_.window_size),
+                        !held_numbers_.empty());
   }
 }
 

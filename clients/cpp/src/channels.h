@@ -46,6 +46,8 @@ class Channels {
   /// At the gateway's limit, this closes the idle input channel that was used least recently.
   bool TryFreeSlot();
   void AdmitHeldChannels();
+  /// Closes the channel `number`, and queues its waiting inputs behind the held channels.
+  void YieldSlot(std::uint64_t number);
   void OpenReceiver(std::uint64_t number, std::unique_ptr<ReceiverChannel> receiver);
   std::unique_ptr<ReceiverChannel> TakeReceiver(std::uint64_t number);
   void FlushInputs(std::uint64_t number, InputChannel& channel);

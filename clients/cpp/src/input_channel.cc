@@ -30,7 +30,12 @@ void InputChannel::AddInput(Input input, std::uint64_t use_index) {
   waiting_.push_back(std::move(input));
 }
 
-void InputChannel::FlushInputs(Socket& socket, std::uint64_t max_body_size) {
+void InputChannel::TakeWaitingInputs(InputChannel& predecessor) {
+  waiting_.swap(predecessor.waiting_);
+  use_index_ = predecessor.use_index_;
+}
+
+void InputChannel::FlushInputs(Socket& socket, std::uint64_t max_body_size, bool is_contended) {
   if (state_ == State::kClosed && !IsIdle()) {
     const std::uint64_t first_unsent =
         first_unconfirmed_ + (session_.empty() ? 0 : unconfirmed_.size());
@@ -43,7 +48,8 @@ void InputChannel::FlushInputs(Socket& socket, std::uint64_t max_body_size) {
     return;
   }
   RefuseWaiting([&](const Input& input) { return CheckBodySize(input.body, max_body_size); });
-  for (; !waiting_.empty(); waiting_.pop_front()) {
+  const bool sends_waiting = !is_contended || unconfirmed_.empty();
+  for (; sends_waiting && !waiting_.empty(); waiting_.pop_front()) {
     unconfirmed_.push_back(std::move(waiting_.front()));
   }
   for (; sent_count_ < unconfirmed_.size(); sent_count_++) {

@@ -42,13 +42,17 @@ class InputChannel {
 
   const std::string& GetActor() const { return actor_; }
   bool IsIdle() const { return unconfirmed_.empty() && waiting_.empty(); }
+  bool HasOnlyWaitingInputs() const { return unconfirmed_.empty() && !waiting_.empty(); }
   bool IsClosed() const { return state_ == State::kClosed; }
   /// Orders the channels by their last use.
   std::uint64_t GetUseIndex() const { return use_index_; }
 
   void AddInput(Input input, std::uint64_t use_index);
-  /// Sends what this connection has not had yet.
-  void FlushInputs(Socket& socket, std::uint64_t max_body_size);
+  /// Takes over the waiting inputs of `predecessor`.
+  void TakeWaitingInputs(InputChannel& predecessor);
+  /// Sends what this connection has not had yet. If `is_contended`, another channel awaits a slot,
+  /// and new inputs wait for the outcomes of the sent ones.
+  void FlushInputs(Socket& socket, std::uint64_t max_body_size, bool is_contended);
   void RefuseExpired(std::int64_t now_millis);
   /// Returns false if the frame violates the protocol.
   [[nodiscard]] bool HandleFrame(const GatewayFrame& frame);

@@ -142,7 +142,16 @@ export class Channels {
       channel?.parts.add(frame.bytes);
     } else if (channel instanceof InputChannel) {
       channel.handleFrame(frame);
-      this.#flush(channel);
+      if (
+        frame.type === "OUTCOME" &&
+        this.#heldChannels.size > 0 &&
+        !channel.hasUnconfirmed &&
+        !channel.isIdle
+      ) {
+        this.#yieldSlot(channel);
+      } else {
+        this.#flush(channel);
+      }
       this.#admitHeldChannels();
     } else if (channel !== undefined && frame.type === "CLOSED") {
       this.#removeReceiver(channel);
@@ -229,6 +238,19 @@ export class Channels {
     }
   }
 
+  /**
+   * Closes `channel`, and queues its waiting inputs behind the held channels.
+   *
+   * @param {InputChannel} channel
+   */
+  #yieldSlot(channel) {
+    const successor = channel.createSuccessor(this.#nextChannel++);
+    this.#closeInputChannel(channel);
+    this.#channelsByNumber.set(successor.channel, successor);
+    this.#inputChannelsByActor.set(successor.actor, successor);
+    this.#heldChannels.add(successor);
+  }
+
   /** @param {InputChannel} channel */
   #closeInputChannel(channel) {
     this.#channelsByNumber.delete(channel.channel);
@@ -271,6 +293,7 @@ export class Channels {
         this.#send,
         Math.min(this.#limits.maxBodySize, this.#limits.windowSize),
         this.#getSuspendedMillis(),
+        this.#heldChannels.size > 0,
       );
     }
   }

@@ -58,6 +58,21 @@ export class InputChannel {
     return this.#unconfirmed.length + this.#waiting.length === 0;
   }
 
+  get hasUnconfirmed() {
+    return this.#unconfirmed.length > 0;
+  }
+
+  /**
+   * Returns a channel that takes over the waiting inputs.
+   *
+   * @param {number} channel
+   */
+  createSuccessor(channel) {
+    const successor = new InputChannel(channel, this.actor);
+    successor.#waiting = this.#waiting.splice(0);
+    return successor;
+  }
+
   /** @param {Input} input */
   add(input) {
     this.#waiting.push(input);
@@ -69,8 +84,10 @@ export class InputChannel {
    * @param {(frame: Uint8Array) => void} send
    * @param {number} maxBodySize
    * @param {number} suspendedMillis The time that the clock of `PONG` has omitted.
+   * @param {boolean} isContended Whether another channel awaits a slot. New inputs then wait for
+   *   the outcomes of the sent ones.
    */
-  flush(send, maxBodySize, suspendedMillis) {
+  flush(send, maxBodySize, suspendedMillis, isContended) {
     const { channel, actor } = this;
     const firstUnconfirmed = this.#firstUnconfirmed;
     if (this.state === "CLOSED" && !this.isIdle) {
@@ -82,7 +99,9 @@ export class InputChannel {
     }
     if (this.state === "OPEN") {
       this.#refuseWaiting(({ body }) => checkBodySize(body, maxBodySize));
-      this.#unconfirmed.push(...this.#waiting.splice(0));
+      if (!isContended || !this.hasUnconfirmed) {
+        this.#unconfirmed.push(...this.#waiting.splice(0));
+      }
       for (const input of this.#unconfirmed.slice(this.#sentCount)) {
         const confirmedDistance = this.#sentCount++;
         const sequence = firstUnconfirmed + confirmedDistance;

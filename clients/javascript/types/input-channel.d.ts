@@ -41,6 +41,13 @@ export declare class InputChannel {
      */
     constructor(channel: number, actor: string);
     get isIdle(): boolean;
+    get hasUnconfirmed(): boolean;
+    /**
+     * Returns a channel that takes over the waiting inputs.
+     *
+     * @param {number} channel
+     */
+    createSuccessor(channel: number): InputChannel;
     /** @param {Input} input */
     add(input: Input): void;
     /**
@@ -49,8 +56,10 @@ export declare class InputChannel {
      * @param {(frame: Uint8Array) => void} send
      * @param {number} maxBodySize
      * @param {number} suspendedMillis The time that the clock of `PONG` has omitted.
+     * @param {boolean} isContended Whether another channel awaits a slot. New inputs then wait for
+     *   the outcomes of the sent ones.
      */
-    flush(send: (frame: Uint8Array) => void, maxBodySize: number, suspendedMillis: number): void;
+    flush(send: (frame: Uint8Array) => void, maxBodySize: number, suspendedMillis: number, isContended: boolean): void;
     /** @param {number} nowMillis */
     refuseExpired(nowMillis: number): void;
     /** @param {GatewayFrame} frame */

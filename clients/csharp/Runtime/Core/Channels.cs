@@ -75,8 +75,7 @@ namespace Kinetra.Core
             if (!_inputChannelsByActor.TryGetValue(actor, out InputChannel channel))
             {
                 channel = new InputChannel(_nextNumber++, actor);
-                _heldNumbers.Add(channel.Number);
-                _channelsByNumber[channel.Number] = _inputChannelsByActor[actor] = channel;
+                HoldChannel(channel);
             }
             channel.UseIndex = _useCount++;
             _inputCount++;
@@ -127,7 +126,16 @@ namespace Kinetra.Core
                     break;
                 case (InputChannel inputs, _):
                     inputs.HandleFrame(frame);
-                    Flush(inputs);
+                    if (frame is OutcomeFrame && _heldNumbers.Count > 0 && inputs.HasOnlyWaitingInputs)
+                    {
+                        // It yields its slot, and its waiting inputs queue behind the held channels.
+                        CloseInputChannel(inputs);
+                        HoldChannel(inputs.CreateSuccessor(_nextNumber++));
+                    }
+                    else
+                    {
+                        Flush(inputs);
+                    }
                     AdmitHeldChannels();
                     break;
                 case (ReceiverChannel receiver, ClosedFrame closed):
@@ -212,6 +220,12 @@ namespace Kinetra.Core
             }
         }
 
+        private void HoldChannel(InputChannel channel)
+        {
+            _heldNumbers.Add(channel.Number);
+            _channelsByNumber[channel.Number] = _inputChannelsByActor[channel.Actor] = channel;
+        }
+
         private void CloseInputChannel(InputChannel channel)
         {
             _channelsByNumber.Remove(channel.Number);
@@ -249,7 +263,7 @@ namespace Kinetra.Core
         {
             if (_socket != null && !_heldNumbers.Contains(channel.Number))
             {
-                channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize), _clock.GetSuspendedMillis());
+                channel.Flush(_socket, Math.Min(MaxBodySize, WindowSize), _clock.GetSuspendedMillis(), isContended: _heldNumbers.Count > 0);
             }
         }
     }

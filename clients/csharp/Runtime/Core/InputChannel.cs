@@ -62,10 +62,25 @@ namespace Kinetra.Core
         /// <summary>Orders the channels by their last use.</summary>
         public long UseIndex { get; set; }
 
+        /// <summary>Whether it has inputs, of which none was sent.</summary>
+        public bool HasOnlyWaitingInputs => _unconfirmed.Count == 0 && _waiting.Count > 0;
+
         public void Add(Input input) => _waiting.Add(input);
 
-        /// <summary>Sends what this connection has not had yet.</summary>
-        public void Flush(ISocket socket, long maxBodySize, long suspendedMillis)
+        /// <summary>Returns a channel that takes over the waiting inputs.</summary>
+        public InputChannel CreateSuccessor(long number)
+        {
+            var successor = new InputChannel(number, Actor) { UseIndex = UseIndex };
+            successor._waiting.AddRange(_waiting);
+            _waiting.Clear();
+            return successor;
+        }
+
+        /// <summary>
+        /// Sends what this connection has not had yet. If <paramref name="isContended"/>, another channel awaits a slot,
+        /// and new inputs wait for the outcomes of the sent ones.
+        /// </summary>
+        public void Flush(ISocket socket, long maxBodySize, long suspendedMillis, bool isContended)
         {
             if (_state == State.Closed && !IsIdle)
             {
@@ -77,8 +92,11 @@ namespace Kinetra.Core
             if (_state == State.Open)
             {
                 RefuseWaiting(maxBodySize, (input, maxSize) => Outcomes.CheckBodySize(input.Body, maxSize));
-                _unconfirmed.AddRange(_waiting);
-                _waiting.Clear();
+                if (!isContended || _unconfirmed.Count == 0)
+                {
+                    _unconfirmed.AddRange(_waiting);
+                    _waiting.Clear();
+                }
                 for (; _sentCount < _unconfirmed.Count; _sentCount++)
                 {
                     Input input = _unconfirmed[_sentCount];

@@ -82,9 +82,7 @@ final class Channels {
     InputChannel channel = inputChannelsByActor.get(actor);
     if (channel == null) {
       channel = new InputChannel(nextNumber++, actor, this::releaseWindow);
-      heldChannels.add(channel);
-      inputChannelsByActor.put(actor, channel);
-      channelsByNumber.put(channel.number, channel);
+      holdChannel(channel);
     }
     inputCount++;
     inputSize += input.body().length;
@@ -130,7 +128,13 @@ final class Channels {
     } else {
       channel.handleFrame(frame);
       if (channel instanceof InputChannel inputs) {
-        flushInputs(inputs);
+        if (frame instanceof GatewayFrame.Outcome
+            && !heldChannels.isEmpty()
+            && inputs.hasOnlyWaitingInputs()) {
+          yieldSlot(inputs);
+        } else {
+          flushInputs(inputs);
+        }
         admitHeldChannels();
       }
     }
@@ -225,6 +229,19 @@ final class Channels {
     }
   }
 
+  private void holdChannel(InputChannel channel) {
+    heldChannels.add(channel);
+    inputChannelsByActor.put(channel.actor, channel);
+    channelsByNumber.put(channel.number, channel);
+  }
+
+  /** Closes {@code channel}, and queues its waiting inputs behind the held channels. */
+  private void yieldSlot(InputChannel channel) {
+    channelsByNumber.remove(channel.number);
+    endSession(channel);
+    holdChannel(channel.createSuccessor(nextNumber++));
+  }
+
   private void endSession(InputChannel channel) {
     if (!channel.isClosed()) {
       sendFrame(new ClientFrame.Close(channel.number));
@@ -239,7 +256,10 @@ final class Channels {
   private void flushInputs(InputChannel channel) {
     if (socket != null && !heldChannels.contains(channel)) {
       channel.flushInputs(
-          socket, Math.min(limits.maxBodySize(), limits.windowSize()), suspendedMillis.getAsLong());
+          socket,
+          Math.min(limits.maxBodySize(), limits.windowSize()),
+          suspendedMillis.getAsLong(),
+          !heldChannels.isEmpty());
     }
   }
 

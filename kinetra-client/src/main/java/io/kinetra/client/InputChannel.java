@@ -67,12 +67,30 @@ final class InputChannel extends Channel {
     return state == State.CLOSED;
   }
 
+  /** Returns whether it has inputs, of which none was sent. */
+  boolean hasOnlyWaitingInputs() {
+    return unconfirmed.isEmpty() && !waiting.isEmpty();
+  }
+
+  /** Returns a channel that takes over the waiting inputs. */
+  InputChannel createSuccessor(long newNumber) {
+    InputChannel successor = new InputChannel(newNumber, actor, onInputEnded);
+    successor.waiting.addAll(waiting);
+    waiting.clear();
+    return successor;
+  }
+
   void addInput(Input input) {
     waiting.add(input);
   }
 
-  /** Sends what this connection has not had yet. */
-  void flushInputs(Socket socket, long maxBodySize, long suspendedMillis) {
+  /**
+   * Sends what this connection has not had yet.
+   *
+   * @param isContended whether another channel awaits a slot. New inputs then wait for the outcomes
+   *     of the sent ones
+   */
+  void flushInputs(Socket socket, long maxBodySize, long suspendedMillis, boolean isContended) {
     if (state == State.CLOSED && !isIdle()) {
       boolean hasSession = session.length > 0;
       long firstUnsent = firstUnconfirmed + (hasSession ? unconfirmed.size() : 0);
@@ -92,6 +110,9 @@ final class InputChannel extends Channel {
       }
     }
     refuseWaiting(input -> Outcomes.checkBodySize(input.body(), maxBodySize));
+    if (isContended && !unconfirmed.isEmpty()) {
+      return;
+    }
     while (!waiting.isEmpty()) {
       sendInput(socket, waiting.element(), unconfirmed.size(), suspendedMillis);
       unconfirmed.add(waiting.remove());
