@@ -195,4 +195,9 @@ export class Driver {
     this.#pendingById.delete(id);
     return pending;
   }
+
+  /** @param {NodeJS.Signals} signal */
+  sendSignal(signal) {
+    this.#child.kill(signal);
+  }
 }

@@ -1,5 +1,6 @@
 // The client's rules in docs/reference/protocol.md, against gateways whose frames the tests choose.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { describe, test } from "node:test";
 import { ADAPTERS } from "../lib/adapters.js";
 import { Driver } from "../lib/driver.js";
@@ -809,5 +810,31 @@ for (const adapter of ADAPTERS) {
         await run({ first, second, unlisted, client });
       });
     }
+  });
+}
+
+// The other clients leave this to the WebSocket of their platform.
+for (const adapter of ADAPTERS.filter(({ name }) => name === "cpp")) {
+  test("cpp reads the last messages of a closed socket after a write has failed", async (context) => {
+    const gateway = await ScriptedGateway.start(context);
+    const options = { urls: [gateway.url], getToken: () => "valid", requestTimeoutMillis: 60_000 };
+    const client = new Driver(adapter, options);
+    context.after(() => client.close());
+    await gateway.accept();
+    const call = client.call(ACTOR, "show");
+    const { id } = await gateway.expectFrame({ type: "REQUEST" });
+
+    client.sendSignal("SIGSTOP");
+    // The first PONG causes a reset, and the next write fails.
+    for (let pingId = 0; pingId < 200; pingId++) {
+      gateway.send({ type: "PING", ping_id: pingId });
+    }
+    gateway.send({ type: "RESULT", id });
+    await waitUntil(() => gateway.socket?.bufferedAmount === 0);
+    gateway.stop();
+    await once(/** @type {import("ws").WebSocket} */ (gateway.socket), "close");
+    client.sendSignal("SIGCONT");
+
+    assert.equal((await call).status, "ok");
   });
 }

@@ -47,7 +47,32 @@ namespace asio = boost::asio;
 namespace websocket = boost::beast::websocket;
 using Error = boost::system::error_code;
 using Tcp = asio::ip::tcp;
-using TlsStream = asio::ssl::stream<Tcp::socket>;
+
+/// A socket that reports a failed write as complete. Beast would otherwise cancel its reads, and
+/// discard the results and the GOODBYE that a closed gateway has sent. The read reports the end.
+class TcpStream : public Tcp::socket {
+ public:
+  explicit TcpStream(asio::io_context& context) : Tcp::socket(context) {}
+
+  template <typename Buffers, typename Handler>
+  // NOLINTNEXTLINE(readability-identifier-naming): Asio prescribes the name.
+  void async_write_some(const Buffers& buffers, Handler&& handler) {
+    Tcp::socket::async_write_some(
+        buffers, [handler = std::forward<Handler>(handler),
+                  total_size = asio::buffer_size(buffers)](Error error, std::size_t size) mutable {
+          std::move(handler)(Error(), error ? total_size : size);
+        });
+  }
+};
+
+template <typename Handler>
+// NOLINTNEXTLINE(readability-identifier-naming): Beast prescribes the name.
+void async_teardown(boost::beast::role_type role, TcpStream& stream, Handler&& handler) {
+  websocket::async_teardown(role, static_cast<Tcp::socket&>(stream),
+                            std::forward<Handler>(handler));
+}
+
+using TlsStream = asio::ssl::stream<TcpStream>;
 
 /// Queued frames are joined up to this size, which every gateway accepts in one message.
 constexpr std::size_t kMaxJoinedSize = 16 << 10;
@@ -254,7 +279,7 @@ class Connection : public std::enable_shared_from_this<Connection<Transport>> {
     input_.clear();
   }
 
-  /// A failure only ends the writes, and the pending read reports it after any last message.
+  /// The pending read reports a failure, after any last message.
   void WriteMessage() {
     stream_.async_write(asio::buffer(output_.front()),
                         [self = this->shared_from_this()](Error error, std::size_t /*size*/) {
@@ -347,7 +372,7 @@ class BeastPlatform final : public Platform {
     if (endpoint.is_secure) {
       return std::make_unique<BeastSocket<TlsStream>>(endpoint, context_, tls_);
     }
-    return std::make_unique<BeastSocket<Tcp::socket>>(endpoint, context_);
+    return std::make_unique<BeastSocket<TcpStream>>(endpoint, context_);
   }
 
   std::int64_t GetMillis() override {

@@ -168,6 +168,30 @@ class SlowLinkTest implements GatewayApplication {
     assertThat(maxQueuedLength.get()).isLessThan(256 << 10);
   }
 
+  /** Requests get no result while a GOODBYE waits. */
+  @Test
+  void endsAConnectionWithoutFinishingALongUpdateForAQueuedEvent() throws Exception {
+    findGatewayChannel().config().setOption(ChannelOption.SO_SNDBUF, 32 << 10);
+    subscribeToChat();
+    socket.takeFrame(GatewayFrame.Position.class);
+    gateway.createRoom("a");
+    socket.send(new ClientFrame.Watch(1, "room/a", 0, 0));
+    socket.takeFrame(GatewayFrame.State.class);
+    node.ask(TestApplication.ROOM.getRef("a"), "x".repeat(3_000_000)).join();
+    socket.takeFrame(GatewayFrame.State.class); // Its end gives the subscription an allowance.
+    socket.getSkippedFrames().clear();
+    node.ask(TestApplication.ROOM.getRef("a"), "y".repeat(3_000_000)).join();
+    socket.takeFrame(GatewayFrame.Part.class);
+    appendEvent("queued");
+    waitUntil(
+        () -> gateway.send("GET /metrics", "").body().contains("kinetra_gateway_events_total 1"));
+
+    socket.send(new ClientFrame.Leave());
+
+    socket.takeFrame(GatewayFrame.Goodbye.class);
+    assertThat(socket.getSkippedFrames()).noneMatch(GatewayFrame.Event.class::isInstance);
+  }
+
   /** Returns the gateway's end of {@link #socket}, which is its only connection. */
   private Channel findGatewayChannel() throws Exception {
     Object context = gateway;

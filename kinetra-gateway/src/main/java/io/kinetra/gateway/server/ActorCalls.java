@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * or later runs its callback once, on the I/O thread.
  */
 final class ActorCalls {
+  private static final long PROBE_RETRY_NANOS = 100_000_000;
+
   private final GatewayContext gateway;
   private final KinetraNode node;
   private final IoThread ioThread;
@@ -134,29 +136,47 @@ final class ActorCalls {
    * its host has answered or it has none, and no message may have been lost on its way.
    */
   void probeHost(TellBarrier.Tells tells, Consumer<TellBarrier.ProbeResult> callback) {
-    ioThread.submitToNode(
+    // A drain starts the lookups of all connections at once, which exceeds the node's task queue.
+    ioThread.submitInBatch(
         new IoThread.NodeTask() {
           @Override
           public void accept(ActorSystem system) {
-            system.lookup(
-                tells.target,
-                outcome -> {
-                  boolean isAnswered =
-                      outcome instanceof Outcome.Ok
-                          || (outcome instanceof Outcome.Refused<Owner> refused
-                              && refused.reason() == Refusal.NOT_FOUND);
-                  TellBarrier.ProbeResult result =
-                      isAnswered
-                          ? tells.checkLoss((NodeScope) system)
-                          : TellBarrier.ProbeResult.UNANSWERED;
-                  ioThread.execute(() -> callback.accept(result));
-                });
+            sendProbe(
+                system,
+                tells,
+                system.getNanoTime() + gateway.limits.requestTimeoutNanos(),
+                callback);
           }
 
           @Override
           public void handleRefusal() {
             callback.accept(TellBarrier.ProbeResult.UNANSWERED);
           }
+        });
+  }
+
+  /** Runs on the data loop. A lookup that is refused as overloaded says nothing about the host. */
+  private void sendProbe(
+      ActorSystem system,
+      TellBarrier.Tells tells,
+      long deadlineNanos,
+      Consumer<TellBarrier.ProbeResult> callback) {
+    system.lookup(
+        tells.target,
+        outcome -> {
+          Refusal refusal =
+              outcome instanceof Outcome.Refused<Owner> refused ? refused.reason() : null;
+          if (refusal == Refusal.OVERLOADED && system.getNanoTime() < deadlineNanos) {
+            system.schedule(
+                system.getRandom().nextLong(PROBE_RETRY_NANOS / 2, PROBE_RETRY_NANOS),
+                () -> sendProbe(system, tells, deadlineNanos, callback));
+            return;
+          }
+          TellBarrier.ProbeResult result =
+              outcome instanceof Outcome.Ok || refusal == Refusal.NOT_FOUND
+                  ? tells.checkLoss((NodeScope) system)
+                  : TellBarrier.ProbeResult.UNANSWERED;
+          ioThread.execute(() -> callback.accept(result));
         });
   }
 

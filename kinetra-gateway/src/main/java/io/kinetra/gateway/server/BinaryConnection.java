@@ -486,11 +486,16 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     }
   }
 
-  /** Sends a frame of a watch or a subscription, after the unfinished ones. */
+  /** Sends a frame of a watch, or a channel's refusal, after the unfinished ones. */
   void sendChannelFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+    sendChannelFrame(channelNumber, body, toFrame, /* isEvent= */ false);
+  }
+
+  void sendChannelFrame(
+      long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame, boolean isEvent) {
     hasRecentUpdate = true;
     if (!isClosing() || writer.isCloseDeferred()) {
-      writer.writeUpdate(channelNumber, body, toFrame);
+      writer.writeUpdate(channelNumber, body, toFrame, isEvent);
     }
   }
 

@@ -20,6 +20,7 @@ final class BinaryWriter extends FrameWriter {
     final byte[] body;
     final Function<byte[], GatewayFrame> toFrame;
     int offset;
+    boolean isEvent;
 
     LongFrame(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
       this.channelNumber = channelNumber;
@@ -95,12 +96,15 @@ final class BinaryWriter extends FrameWriter {
   /**
    * Writes a watch's frame after the unfinished ones, and its parts as fast as the client reads.
    */
-  void writeUpdate(long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame) {
+  void writeUpdate(
+      long channelNumber, byte[] body, Function<byte[], GatewayFrame> toFrame, boolean isEvent) {
     if (!hasUnfinishedUpdate && body.length <= PART_LENGTH) {
       appendFrame(toFrame.apply(body));
     } else {
       updateBudget.addReference(body);
-      unfinishedUpdates.add(new LongFrame(channelNumber, body, toFrame));
+      LongFrame frame = new LongFrame(channelNumber, body, toFrame);
+      frame.isEvent = isEvent;
+      unfinishedUpdates.add(frame);
       hasUnfinishedUpdate = true;
       writeUpdateParts();
     }
@@ -111,9 +115,13 @@ final class BinaryWriter extends FrameWriter {
     return hasUnfinishedUpdate;
   }
 
-  /** Returns whether the last update of an ended activation is unfinished. */
+  /**
+   * Returns whether the last update of an ended activation is unfinished. Only that and events
+   * queue behind another frame, and the next gateway repeats the events.
+   */
   boolean isSendingLastUpdate() {
-    return unfinishedUpdates.size() > 1 || hasUnrenderedUpdate();
+    return unfinishedUpdates.stream().skip(1).anyMatch(frame -> !frame.isEvent)
+        || hasUnrenderedUpdate();
   }
 
   @Override

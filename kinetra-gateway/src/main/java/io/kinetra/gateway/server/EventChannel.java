@@ -159,6 +159,6 @@ final class EventChannel extends ClientChannel implements SubscriberGroup.Sink<E
 
   private void sendFrame(byte[] body, Function<byte[], GatewayFrame> toFrame) {
     allowance.countFrame(connection.writer.isWritable() ? 0 : FRAME_OVERHEAD + body.length);
-    connection.sendChannelFrame(number, body, toFrame);
+    connection.sendChannelFrame(number, body, toFrame, /* isEvent= */ true);
   }
 }

@@ -33,6 +33,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
 
   static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A client survives a stall of this length, as in a collection, so a drain must too. */
+  private static final long DRAIN_CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** A client that ignores this many refusals for its rate within a second is disconnected. */
   private static final int MAX_RATE_REFUSAL_COUNT = 1_000;
 
@@ -48,6 +51,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
    */
   private boolean isSlow;
 
+  private long closeTimeoutNanos = CLOSE_TIMEOUT_NANOS;
   private long closeStartNanos;
   private int rateRefusalCount;
 
@@ -189,7 +193,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
    * results and the close frame that a slow client has not read yet.
    */
   private void setCloseTimeout() {
-    long timeoutNanos = isSlow ? gateway.limits.requestTimeoutNanos() : CLOSE_TIMEOUT_NANOS;
+    long timeoutNanos = isSlow ? gateway.limits.requestTimeoutNanos() : closeTimeoutNanos;
     setTimeout(closeStartNanos + timeoutNanos - System.nanoTime());
   }
 
@@ -209,6 +213,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   @Override
   void handleDrain() {
     if (session != null) {
+      closeTimeoutNanos = DRAIN_CLOSE_TIMEOUT_NANOS;
       session.watches.endPresences();
       session.setOffline();
       session.tellBarrier.markGatewayStop();
