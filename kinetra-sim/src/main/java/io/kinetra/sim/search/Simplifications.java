@@ -31,10 +31,16 @@ final class Simplifications {
           trial -> removeSettings(trial.scenario()),
           trial -> simplifySetup(trial.scenario()),
           trial -> advanceFaults(trial.scenario()),
-          trial -> simplifyFaults(trial.scenario()));
+          trial -> simplifyFaults(trial.scenario()),
+          trial -> removeNodesUnderOtherSeeds(trial.scenario()));
 
   /** Larger clusters lose nodes only in runs, since one candidate for each would take too long. */
   private static final int MAX_RUN_COUNT = 32;
+
+  /** The further seeds that a smaller cluster gets, and the largest cluster that gets them. */
+  private static final int OTHER_SEED_COUNT = 3;
+
+  private static final int MAX_RESEEDED_NODE_COUNT = 10;
 
   private Simplifications() {}
 
@@ -84,6 +90,19 @@ final class Simplifications {
                         scenario.faults().stream()
                             .map(fault -> FaultSimplifications.renumberNodes(fault, cluster, kept))
                             .toList()))
+        .toList();
+  }
+
+  /** Another number of nodes changes every random timing, on which the failure may depend. */
+  private static List<Scenario> removeNodesUnderOtherSeeds(Scenario scenario) {
+    if (scenario.cluster().nodeCount() > MAX_RESEEDED_NODE_COUNT) {
+      return List.of();
+    }
+    return removeNodes(scenario).stream()
+        .flatMap(
+            smaller ->
+                LongStream.rangeClosed(1, OTHER_SEED_COUNT)
+                    .mapToObj(offset -> smaller.withSeed(smaller.seed() + offset)))
         .toList();
   }
 
