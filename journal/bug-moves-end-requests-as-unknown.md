@@ -9,7 +9,7 @@
 | Its caller sent it again with a third of its timeout, on a path whose round trip took longer | An attempt needs three expected round trips, unless the request is nearly new |
 | The source counted only the wait in its buffer, and not the ways there, to the target and back | Three expected round trips, at most 45% of the timeout, are added to its age, also in the offer |
 | It waited at the target for a slow claim, where nobody refused it | From wire version 7 the target refuses it at 60% of its timeout. The source's copy is at least as old, and is never delivered beyond 50% |
-| All links took 425 ms, and `DelayEvacuator` moved actors from the hosts whose acks had just passed 500 ms to those just below | A holder whose links all take 250 ms reports itself as delayed |
+| All links took 425 ms, and `DelayEvacuator` moved actors from the hosts whose acks had just passed 500 ms to those just below | A holder whose links all take 250 ms reports itself as delayed, and gets half a second to notice that |
 
 `SlowRoundTrips` has the expected round trip. It times redirects, flushes and the probes of moves, since a link's acks miss the routers, retransmissions and queues: they showed 90 to 160 ms where a redirect took 1 s.
 
@@ -18,6 +18,14 @@ cost the requests that were redirected away from it; `CommonRoundTrip` ignores a
 
 **Limit.** A request that has left its caller is `unknown` whenever its answer takes longer than the rest of its timeout, whether or not its actor moves. An estimate cannot exclude that.
 
-**Tests.** `SlowMoveTest`, and the first two schedules in `scenarios/regressions`.
+`moves-on-crowded-machines` ends about 200 requests so in its first 4 s, before the admit share has fallen. None of a traced run's had met a move, but S6 would count one that did. `StolenTimeTest` keeps that failure.
+
+| Schedule | Failing seeds before | Now |
+|---|---|---|
+| `seed-74000004448` | 68 of 101 | 0 of 40 |
+| `replicated-move-behind-routers` | 64 of 201 | 0 of 200 |
+| `moves-on-crowded-machines` | 0 of 12, and 2 of 9 with an earlier build | 0 of 33 |
+
+**Tests.** `SlowMoveTest`, and those schedules in `scenarios/regressions`.
 
 **Cost.** Where round trips take over 50 ms, a move refuses requests sooner. Each ack updates one more average, which was not measured.

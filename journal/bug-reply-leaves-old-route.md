@@ -8,4 +8,11 @@
 
 **Test.** `RouteUpdateTest.reachesAMovedActorThatHasAnsweredWhileItsFormerHostIsPaused` failed on all four seeds before. The original run was not repeated.
 
-**Limit.** A caller that has not reached the actor since its move still has the old route, and its calls wait for a paused former host.
+## A caller that has not reached the actor since its move
+
+It still has the old route, and only the former host could correct that. While that member is unresponsive, `RouteChecks` now asks the name's primary, at most 256 times in a request timeout. If that names
+another host, the route changes as above. Sending the calls themselves to the primary would double their messages in every failover.
+
+**Test.** `RouteUpdateTest.reachesAnActorThatHasMovedUnnoticedWhileItsFormerHostIsPaused` failed on all four seeds before.
+
+**Limit.** The calls that are sent before the link has stalled still wait for the former host, and later ones wait up to 1.2 s for it to return those.

@@ -15,8 +15,6 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | `idle-minority-behind-size-filter` | S7 | 56 of 140 members receive only small datagrams. Each notices that only once it is called, so a name can move to another of them. 4 of 4 seeds fail |
 | 73000003611 | S7 | Five faults within 14 s, two of them at leaders, each delay the view that the last one needs. 5 of 30 seeds fail |
 | 80000010401 | S7 | Two callers with a blocked data port are evicted just before that fault ends. Their probation keeps them out for 13 s more, and the name's host is cut off within 1.4 s of their first leases. 1 of 20 seeds fails |
-| 74000004448 | S6 | At 162 ms of jitter on each of three routed hops, with a router or host leaving every second, one transit takes up to 1.5 s. A redirected request then times out on its way. 22 of 40 seeds fail |
-| `replicated-move-behind-routers` | S6 | At 210 ms of delay on each routed hop, a replicated actor's move for load pauses it for 1.5 s, and a held request times out |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
 | `read-only-disk-from-the-start` | P5 | Shrunk from seed 9500004120. All three nodes restart, and no view follows. One disk has never been writable, so the cause is probably that of `emptied-read-only-disk`. 16 of 16 seeds fail |
 | `mute-cores-under-available` | S7 | Under `available`, three cores send nothing, and a name stays unanswered. Shrunk from seed 9500002143, not traced. 2 of 16 seeds fail |

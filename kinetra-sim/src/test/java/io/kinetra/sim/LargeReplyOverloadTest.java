@@ -40,6 +40,42 @@ class LargeReplyOverloadTest {
   }
 
   @Test
+  void admitsSmallCallsToOtherHostsWhileLargeRepliesOverloadTheCaller() {
+    try (SimulatedCluster cluster =
+        SimulatedCluster.builder(1, 8)
+            .setNetwork(
+                new NetworkSpec(100_000, 0, 0, 10_000_000_000L, 8 << 20, 1_500, 0, List.of()))
+            .setConfig("placement.enabled", "false")
+            .addApplication(builder -> builder.addKind(KIND))
+            .start()) {
+      List<ActorRef<Long, byte[]>> refs = new ArrayList<>();
+      for (int node = 1; node < 8; node++) {
+        refs.add(KIND.getRef("file-" + node));
+        cluster.create(node, refs.get(node - 1), Placement.LOCAL);
+        cluster.ask(0, refs.get(node - 1), 1L);
+      }
+      cluster.getProcess(0).slowDataLoop(15, 0);
+      List<Outcome<byte[]>> largeOutcomes = new ArrayList<>();
+      List<Outcome<byte[]>> smallOutcomes = new ArrayList<>();
+      for (int round = 0; round < 400; round++) {
+        ActorRef<Long, byte[]> file = refs.get(1 + round % 6);
+        cluster.execute(
+            0,
+            system -> {
+              system.ask(file, 4_000_000L, largeOutcomes::add);
+              system.ask(refs.get(0), 100L, smallOutcomes::add);
+            });
+        cluster.runFor(Duration.ofMillis(20));
+      }
+      cluster.runFor(Duration.ofSeconds(3));
+
+      assertThat(largeOutcomes).anyMatch(Outcome.Refused.class::isInstance);
+      assertThat(smallOutcomes.stream().filter(Outcome.Ok.class::isInstance).count())
+          .isGreaterThan(390);
+    }
+  }
+
+  @Test
   void answersSmallRequestsBesideAPublisherThatExceedsTheNetwork() {
     ActorKind<Long, byte[]> publisherKind =
         ActorKind.of(

@@ -7,7 +7,6 @@ import io.kinetra.verify.report.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sparse traffic above a machine's bandwidth is refused early, and the rest is answered. */
 class NetworkOverloadTest {
@@ -34,9 +33,6 @@ class NetworkOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a delay to all machines counts as a queue until it has outlasted the shedding",
-      withExceptions = AssertionError.class)
   void refusesNothingWhenAllPathsBecomeLonger() {
     Report report =
         ScenarioRunner.run(

@@ -10,6 +10,7 @@ import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.sim.actor.Ledger.Append;
 import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,33 @@ class RouteUpdateTest {
       getValue(cluster.ask(CALLER, session, new Append(count++)));
       assertThat(ledger.getAppendedValues(session))
           .isEqualTo(LongStream.range(0, count).boxed().toList());
+    }
+  }
+
+  /** Only the first calls are sent before the caller can know of the pause. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void reachesAnActorThatHasMovedUnnoticedWhileItsFormerHostIsPaused(long seed) {
+    try (SimulatedCluster cluster = ledger.createBuilder(seed, 6).start()) {
+      ActorRef<Command, Long> match = ledger.createOn(cluster, TARGET, "immovable-", 1).get(0);
+      List<ActorRef<Command, Long>> sessions = ledger.createOn(cluster, SOURCE, "session-", 12);
+      Command follow = ledger.createScript(self -> self.placeNear(match));
+      sessions.forEach(session -> getValue(cluster.ask(CALLER, session, follow)));
+      cluster.runFor(Duration.ofSeconds(5)).pause(SOURCE);
+      for (int round = 0; round < 2; round++) {
+        cluster.execute(
+            CALLER, system -> sessions.forEach(ref -> system.ask(ref, new Append(0), any -> {})));
+        cluster.runFor(Duration.ofMillis(round == 0 ? 500 : 1_200));
+      }
+
+      List<Outcome<Long>> outcomes = new ArrayList<>();
+      cluster.execute(
+          CALLER, system -> sessions.forEach(ref -> system.ask(ref, new Append(1), outcomes::add)));
+      cluster.runFor(Duration.ofMillis(200));
+
+      assertThat(outcomes).hasSameSizeAs(sessions).allMatch(Outcome.Ok.class::isInstance);
+      cluster.resume(SOURCE).runFor(Duration.ofSeconds(2));
+      sessions.forEach(ref -> assertThat(ledger.getAppendedValues(ref)).endsWith(1L));
     }
   }
 

@@ -77,7 +77,7 @@ final class AdmissionGate {
         && !link.isStalled
         && !isSilent(link)
         && routed.isDirect(link.slot)
-        && getLevel(link.slot, link) == 0
+        && getLevel(link.slot, link, /* length= */ Integer.MAX_VALUE) == 0
         && !table.isShedding(link.slot)
         && !selector.isMachineBehind(link.slot);
   }
@@ -108,7 +108,7 @@ final class AdmissionGate {
           link != null && link.estimateWaitNanos(table.nowNanos) > FAIR_DELAY_NANOS;
       // A large message without room still earns the credit that admits small ones.
       isAdmitted =
-          tryAdmitShare(slot, getLevel(slot, link), length, flow, isOneWay, isLinkQueued)
+          tryAdmitShare(slot, getLevel(slot, link, length), length, flow, isOneWay, isLinkQueued)
               && hasCapacity(slot, length)
               && (isOneWay || link == null || !isSilent(link));
     }
@@ -128,7 +128,7 @@ final class AdmissionGate {
         Math.max(
             hop == null ? 0 : table.getPathLevel(hop),
             selector.getTrunkShare(slot).getLevel(table.nowNanos));
-    int level = Math.max(getLevel(slot, hop), pathLevel);
+    int level = Math.max(getLevel(slot, hop, length), pathLevel);
     // The members of a machine share the routers' queues, and so also one burst of one-way
     // messages.
     int gateSlot =
@@ -173,9 +173,20 @@ final class AdmissionGate {
     return link == null ? 0 : link.estimateWaitNanos(table.nowNanos);
   }
 
-  private int getLevel(int slot, @Nullable Link firstLink) {
-    int level =
-        Math.max(table.backlog.node.share.getLevel(table.nowNanos), table.getPeerLevel(slot));
+  /** While large messages are this node's load, refusing others' small calls does not lower it. */
+  private int getOwnLevel(int slot, int length) {
+    int level = table.backlog.node.share.getLevel(table.nowNanos);
+    return level > 0
+            && length <= EMPTY_QUEUE_BYTES
+            && table.backlog.reassembly.isLoad()
+            && table.backlog.handlerDelayNanos <= ShareController.TARGET_NANOS
+            && table.getGate(slot).hasOnlySmallReplies(table.nowNanos)
+        ? 0
+        : level;
+  }
+
+  private int getLevel(int slot, @Nullable Link firstLink, int length) {
+    int level = Math.max(getOwnLevel(slot, length), table.getPeerLevel(slot));
     if (firstLink == null) {
       return level;
     }

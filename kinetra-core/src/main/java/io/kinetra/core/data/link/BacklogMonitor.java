@@ -32,6 +32,7 @@ final class BacklogMonitor {
   final ShareController network = new ShareController();
 
   final ReassemblyBacklog reassembly = new ReassemblyBacklog();
+  final DelayStep step = new DelayStep();
 
   /** The further wait of the node's input in the mailboxes. */
   long handlerDelayNanos;
@@ -41,6 +42,7 @@ final class BacklogMonitor {
 
   private final LinkCounters counters;
   private boolean hadUnreadInput;
+  private long fullShareNanos;
   private long emptyNanos;
   private long delayNanos;
 
@@ -112,6 +114,7 @@ final class BacklogMonitor {
     long backlogNanos =
         reassembly.finishTurn(nowNanos, isBehind, counters.receivedDatagramCount, delayNanos);
     node.addDelay(nowNanos, Math.max(backlogNanos, handlerDelayNanos));
+    fullShareNanos = node.share.getLevel(nowNanos) == 0 ? nowNanos : fullShareNanos;
     if (isBehind) {
       // A hot node must not close its machine, so it limits others only if they are its load.
       network.addDelay(
@@ -129,6 +132,11 @@ final class BacklogMonitor {
     }
     sampleCount = 0;
     minSampleNanos = UNKNOWN;
+  }
+
+  /** Returns whether large messages have kept the node's share lowered since {@code timeNanos}. */
+  boolean wasSheddingForLargeMessages(long timeNanos) {
+    return reassembly.isLoad() && timeNanos > fullShareNanos;
   }
 
   /** Returns whether this node reads its input late, or has lately done so. */
@@ -155,6 +163,9 @@ final class BacklogMonitor {
       return 0;
     }
     baseRttNanos += Math.min(0, minSampleNanos - baseRttNanos) / 8;
-    return nowNanos - sampleStartNanos <= NETWORK_SAMPLE_NANOS ? queueNanos : 0;
+    long growthNanos =
+        step.subtractStep(
+            nowNanos, queueNanos, minSampleNanos, network.share.getLevel(nowNanos) > 0);
+    return nowNanos - sampleStartNanos <= NETWORK_SAMPLE_NANOS ? growthNanos : 0;
   }
 }

@@ -198,6 +198,9 @@ final class DatagramReceiver {
           StreamHeader.toNanos(rttTicks),
           link.isRemote,
           /* hasOtherCause= */ streamHeader.nodeLevel > 0 || isEchoStale);
+      if (table.backlog.wasSheddingForLargeMessages(nowNanos - StreamHeader.toNanos(rttTicks))) {
+        table.getGate(link.slot).recordAnswerInOverload(nowNanos);
+      }
     }
     boolean isShedding = streamHeader.nodeLevel + streamHeader.networkLevel > 0;
     if (isShedding || link.peerNetworkShare != null) {

@@ -154,7 +154,7 @@ final class IncomingStreams {
 
   private boolean tryDeliverSegment(Link link, byte[] buffer, int offset, int length) {
     if (Records.getType(buffer, offset) == Records.START
-        && !hasReassemblyCapacity(Records.getAnnouncedLength(buffer, offset))) {
+        && !tryAdmitAnnounced(link, Records.getAnnouncedLength(buffer, offset))) {
       return false;
     }
     int position = offset;
@@ -174,7 +174,10 @@ final class IncomingStreams {
   }
 
   /** One message is always admitted, so that a limit below its length cannot block it for ever. */
-  private boolean hasReassemblyCapacity(int messageLength) {
+  private boolean tryAdmitAnnounced(Link link, int messageLength) {
+    if (messageLength > ReassemblyBacklog.MIN_LARGE_LENGTH) {
+      table.getGate(link.slot).recordLargeInput(table.nowNanos);
+    }
     return partialMessageBytes == 0
         || partialMessageBytes + messageLength <= table.config.receiveBufferBytes();
   }

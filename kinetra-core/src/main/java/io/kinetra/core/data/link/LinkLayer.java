@@ -300,7 +300,12 @@ public final class LinkLayer implements Loop {
 
   /** Returns whether sent data has had no ack for {@code link.stall_timeout} and three probes. */
   public boolean isStalled(int slot) {
-    return (table.counters.stalledLinkCount > 0 || routed.hasRecovery()) && routed.isStalled(slot);
+    return hasStalledLink() && routed.isStalled(slot);
+  }
+
+  /** Returns false if {@link #isStalled} is false for every member. */
+  public boolean hasStalledLink() {
+    return table.counters.stalledLinkCount > 0 || routed.hasRecovery();
   }
 
   /** Returns whether the stall of {@code slot} has lasted for about 1.2 s. */

@@ -183,6 +183,9 @@ final class OutgoingStreams {
     queue.isBackoffSuspended = true;
     int lostCount = detectLosses(nowNanos, link, queue, header);
     link.path.addOutcomes(ackedCount, lostCount, link.isWindowLimited);
+    if (lostCount > 0 && link.isRemote) {
+      table.backlog.step.recordLoss(nowNanos);
+    }
     if (queue.getQueuedBytes() == 0) {
       discardQueue(link);
     }

@@ -31,9 +31,14 @@ final class PeerGate {
    */
   private static final long MAX_REQUEST_INTERVAL_NANOS = 250_000_000;
 
+  /** Several times the interval between two requests at the lowest share. */
+  private static final long LARGE_INPUT_NANOS = 10_000_000_000L;
+
   /** The peer's own share. */
   final AdmitShare share = new AdmitShare();
 
+  private long largeInputEndNanos = Long.MIN_VALUE;
+  private long answerEndNanos = Long.MIN_VALUE;
   private long episodeEndNanos;
   private long lastRequestNanos;
   private double requestCredit;
@@ -75,6 +80,20 @@ final class PeerGate {
     boolean isAdmitted = level == 0 || requestCredit + maxDebt >= cost;
     requestCredit -= isAdmitted ? cost : 0;
     return isAdmitted;
+  }
+
+  void recordLargeInput(long nowNanos) {
+    largeInputEndNanos = nowNanos + LARGE_INPUT_NANOS;
+  }
+
+  /** Records an answer to a datagram from this node's overload. Earlier replies have then begun. */
+  void recordAnswerInOverload(long nowNanos) {
+    answerEndNanos = nowNanos + LARGE_INPUT_NANOS;
+  }
+
+  /** Returns whether the peer has lately shown that its replies are no part of a large load. */
+  boolean hasOnlySmallReplies(long nowNanos) {
+    return nowNanos < answerEndNanos && nowNanos >= largeInputEndNanos;
   }
 
   /** Returns whether a one-way message is admitted; they may exceed the share by {@code burst}. */

@@ -10,6 +10,8 @@ import io.kinetra.core.wire.link.Records;
  * measurements.
  */
 final class ReassemblyBacklog {
+  static final int MIN_LARGE_LENGTH = 64 << 10;
+
   private static final int TOLERATED_MESSAGE_COUNT = 4;
 
   /** A quarter of the default timeout of a request. */
@@ -20,6 +22,7 @@ final class ReassemblyBacklog {
   /** The announced bytes of all partly received messages that have yet to arrive. */
   private long missingBytes;
 
+  private boolean isLoad;
   private long lastTurnNanos;
   private long lastDatagramCount;
 
@@ -30,6 +33,11 @@ final class ReassemblyBacklog {
 
   /** The length of each fragment's message. */
   private double messageLengthSum;
+
+  /** Returns whether large messages were most of the input when the node was last behind. */
+  boolean isLoad() {
+    return isLoad;
+  }
 
   void addMissingBytes(int delta) {
     missingBytes += delta;
@@ -55,6 +63,10 @@ final class ReassemblyBacklog {
     messageLengthSum *= decay;
     lastTurnNanos = nowNanos;
     lastDatagramCount = totalDatagramCount;
+    if (isBehind && busyNanos > SMOOTHING_NANOS / 2) {
+      isLoad =
+          2 * fragmentCount > datagramCount && messageLengthSum > MIN_LARGE_LENGTH * fragmentCount;
+    }
     if (fragmentCount < 1) {
       return inputDelayNanos;
     }

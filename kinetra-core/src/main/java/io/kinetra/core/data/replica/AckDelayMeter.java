@@ -63,9 +63,9 @@ final class AckDelayMeter {
     return firstLateNanos != NEVER;
   }
 
-  /** Returns whether the acks were already late at {@code timeNanos}, and have been since. */
+  /** Returns whether a holder with the same delay would have noticed it by {@code timeNanos}. */
   boolean wasLateAt(long timeNanos) {
-    return firstLateNanos <= timeNanos;
+    return firstLateNanos != NEVER && firstLateNanos + MIN_LASTING_NANOS / 2 <= timeNanos;
   }
 
   /** Returns the present outage, in which replicated requests time out, or null. */

@@ -157,11 +157,10 @@ final class RouteChanges extends DataComponent {
     }
   }
 
-  /** Changes the route of {@code request}, which has moved with its actor to {@code hostSlot}. */
-  void handleMove(Call<?> request, int hostSlot) {
-    ActorKey key = request.getTarget().key();
-    if (!contains(key) && routes.findLastSlot(key) == request.slot) {
-      RouteChange change = add(key, request.slot, new ArrayDeque<>(1));
+  /** Changes the route of {@code key} to {@code hostSlot}, if it still leads to {@code oldSlot}. */
+  void handleMove(ActorKey key, int oldSlot, int hostSlot) {
+    if (!contains(key) && routes.findLastSlot(key) == oldSlot) {
+      RouteChange change = add(key, oldSlot, new ArrayDeque<>(1));
       change.suggestedSlot = hostSlot;
       change.suggestedGeneration = cluster.getView().getGeneration(hostSlot);
       flushOrAbandon(change);

@@ -27,6 +27,7 @@ public final class Router extends DataComponent {
   private final RouteTable routes;
   private final PendingRequests requests;
   private final RouteChanges routeChanges;
+  private final RouteChecks routeChecks;
   private final int maxPendingCount;
   private final long defaultTimeoutNanos;
   private final OutputLog outputs;
@@ -44,7 +45,9 @@ public final class Router extends DataComponent {
     deadLetters = new DeadLetters(context);
     responder = new Responder(context, requests, outputs, deadLetters);
     routeChanges = new RouteChanges(context, routes, requests, outputs, deadLetters);
-    requests.setMoveListener(routeChanges::handleMove);
+    routeChecks = new RouteChecks(context, routes, requests, routeChanges);
+    requests.setMoveListener(
+        (request, slot) -> routeChanges.handleMove(request.getTarget().key(), request.slot, slot));
     requests.expiryExplainer = routeChanges::explainExpiry;
     defaultTimeoutNanos = config.get(DataConfig.REQUEST_TIMEOUT);
     nodeRequests = new NodeRequestSender(context, this, routes, requests);
@@ -183,7 +186,9 @@ public final class Router extends DataComponent {
     } else if (message instanceof RoutingMessages.Failed failed) {
       requests.handleRejection(failed.id(), slot, new Outcome.Unknown<>(failed.cause(), true));
     } else if (message instanceof RoutingMessages.Bounce bounce) {
-      routeChanges.handleBounce(slot, bounce);
+      if (!routeChecks.tryHandleBounce(slot, bounce)) {
+        routeChanges.handleBounce(slot, bounce);
+      }
     } else if (message instanceof RoutingMessages.Flush flush) {
       responder.handleFlush(slot, flush);
     } else if (message instanceof RoutingMessages.Flushed flushed) {
@@ -325,6 +330,12 @@ public final class Router extends DataComponent {
                 request);
     if (refusal != null) {
       requests.refuseUnsent(request, refusal);
+    }
+    if (links.hasStalledLink() && cluster.isLeased()) {
+      int slot = routes.findLastSlot(request.getTarget().key());
+      if (slot >= 0 && cluster.isUnresponsive(slot)) {
+        routeChecks.startCheck(request.getTarget(), slot);
+      }
     }
   }
 

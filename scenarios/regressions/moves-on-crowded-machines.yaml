@@ -1,4 +1,4 @@
-# S6: a move off a machine without spare CPU ends a request as unknown. 2 of 9 seeds fail.
+# S6: a move off a machine without spare CPU ends a request as unknown.
 seed: 67000000003
 duration: 25s
 cluster: {nodes: 60, machines: 2, cores: 1}
