@@ -30,6 +30,8 @@ that view. So a suspended actor resumed although its name had had an owner there
 | The inspection of a recovery that had crashed reached a stalled store after that of its successor | The successor was entitled to take the store over again, but only an inspection does that, and it ran once for each generation | The guard tells `StoreInspector` whenever its next step needs one | `scenarios/regressions/late-store-takeover.yaml`. Of 101 seeds over 10 failed before, and none of 201 afterwards |
 | The recovery with the store had no quorum when the two met, so its nodes joined the other | That one could not know whether more of them ran | A node that has changed sides keeps its last view. Once all of that view's members have joined, it does what `store accept` would | `StoreEpochTest.confirmsSavesAfterTheRecoveryWithTheStoreHasMergedWithoutAQuorum`, the former expected failure, and the test after it |
 
+The first version also repeated the inspection of every founding, while its view was under way. That shifted a seed of `DurableMergeTest`, so a repetition now waits for a second, and lapses with the view.
+
 Members that only a later view of the ended recovery had are among those that the operator of the other has declared dead, and are fenced like any hidden member.
 The row must have replaced the view's own epoch on the same server process, or a node with another URL could leave a copy that has the saves. An epoch's id is a hash of its server, so a node that never served in it can check that (`EpochRulesTest`).
 

@@ -62,7 +62,10 @@ final class EpochGuard implements StoreEpochLink.Guard {
   private volatile StoreEpochLink.@Nullable Refusal refusal;
   private volatile boolean wasVerified;
   private volatile boolean isTakenOver;
-  private volatile boolean isInspectionDue;
+
+  /** The view in which the latest comparison has needed an inspection, or null. */
+  private volatile @Nullable StoreMembership uninspectedMembership;
+
   private volatile Acceptance acceptance = Acceptance.NONE;
 
   /** Stands in for the view's epoch while that has none, as before wire version 6. */
@@ -222,7 +225,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
 
   @Override
   public boolean isInspectionDue() {
-    return isInspectionDue;
+    return link.getMembership().equals(uninspectedMembership);
   }
 
   @Override
@@ -307,10 +310,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
     Verdict verdict =
         rules.decide(
             link.isUnattended() || (rules.isNewToStore() && !table.mayBeInUse(reading.row())));
-    isInspectionDue =
+    boolean needsInspection =
         !mayTakeOver
             && (verdict instanceof EpochRules.Wait
                 || (verdict instanceof EpochRules.Adopt && link.isUnattended()));
+    uninspectedMembership = needsInspection ? membership : null;
     if (!checkVerdict(rules, verdict, purpose, policy)) {
       return null;
     }

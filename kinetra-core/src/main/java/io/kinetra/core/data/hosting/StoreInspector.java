@@ -123,7 +123,6 @@ final class StoreInspector {
       return false;
     }
     pendingCount++;
-    nextRepeatNanos = nowNanos + RETRY_NANOS;
     return true;
   }
 
@@ -138,6 +137,7 @@ final class StoreInspector {
         outcome -> {
           if (outcome instanceof Outcome.Ok<StoreSummary> ok) {
             pendingCount--;
+            nextRepeatNanos = system.getNanoTime() + RETRY_NANOS; // Its view comes first.
             cluster.setLacksStore(false);
             ownStoreId = Math.max(StoreIds.UNIDENTIFIED, ok.value().storeId());
             inspectedEpoch = start.view().getStoreEpoch();
