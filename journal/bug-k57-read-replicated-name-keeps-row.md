@@ -10,3 +10,11 @@ so a forwarded load keeps its layout. A row that a node of 0.4.0 has loaded for 
 **Test.** `RestorePacingTest.leavesNoRowOfAReplicatedNameThatWasOnlyRead`.
 
 **Cost.** A deletion for each such name.
+
+## After a move
+
+A successor found the row of its source's claim, so the name was no longer new, with or without replication. It cannot tell that row from a deleted state's, which must stay to fence a late write.
+So a flag behind the moved claim now says that no activation has written the row, and the first write clears it. Release 0.4.0 drops the flag, and the row then stays.
+A release by the source was rejected on paper: it races with the successor's claim, and a drain would wait for one deletion for each name.
+
+**Test.** `RestorePacingTest.leavesNoRowOfANameThatWasOnlyReadAndHasMoved`.

@@ -15,3 +15,12 @@ The first version missed the pass over equal offsets, which accepts any delta up
 **Tests.** `InputSessionsTest.changesFewEncodedBytesWhenOneOfManySessionsIsUsedOrEnds`, for all three tables, and `DeltaCodecTest.findsTheShiftOfAQueueOfSimilarRecords`.
 
 **Cost.** At most 16 more comparisons of a word for each byte of a delta with that many edits. The table is still encoded whole for each input, as any state is.
+
+## Unchanged tables and outboxes
+
+Each `persist` and `setState` also encoded the sessions and the outbox when only the value had changed, as in a tick. Both now keep their last encoding.
+`DurableState` drops that of the sessions whenever it hands them out. The outbox compares five fields of each stream, so that no step of the delivery can forget to report a change.
+
+**Tests.** `DurableStateTest`.
+
+**Cost.** An actor keeps those bytes in the heap. **What remains:** a callback that changes a table or the outbox encodes that part whole, and every write copies and sends the whole row, which is one value in the store.

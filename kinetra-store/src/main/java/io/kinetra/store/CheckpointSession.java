@@ -60,7 +60,7 @@ final class CheckpointSession implements ActorLocal {
   /** Whether the state that moves was saved before an outage. It follows {@link #restorerHash}. */
   private boolean isMovedStateSaved;
 
-  /** What a {@link SavedCheckpoint} in doubt passes to a successor, or no bytes. It comes last. */
+  /** What a {@link SavedCheckpoint} in doubt passes to a successor, or no bytes. */
   private byte[] movedCheckpoint = NO_SCHEMA;
 
   /** Whether a restore or a deletion has replaced any state that has moved here. */
@@ -77,6 +77,11 @@ final class CheckpointSession implements ActorLocal {
 
   /** Whether the load was {@link Loaded#isNew}, and nothing has been written. */
   private boolean isNameNew;
+
+  /**
+   * The same for this activation and those from which it has moved. It follows a moved checkpoint.
+   */
+  private boolean isNameUnused;
 
   private CheckpointSession(ActorContext<?, ?> context) {
     this.context = context;
@@ -112,7 +117,9 @@ final class CheckpointSession implements ActorLocal {
           if (!(outcome instanceof Outcome.Ok<Loaded> ok)) {
             onFailure.accept(describeFailure(outcome));
           } else if (checkOwner(ok.value())) {
-            isNameNew = ok.value().isNew() && sequence == 0;
+            boolean isAbsent = ok.value().state() == null;
+            isNameNew = (ok.value().isNew() || (isNameUnused && isAbsent)) && sequence == 0;
+            setNameUnused(isNameNew);
             onLoaded.accept(ok.value().state(), inspectState(ok.value().state(), schema));
           }
         });
@@ -127,6 +134,17 @@ final class CheckpointSession implements ActorLocal {
 
   boolean isNameNew() {
     return isNameNew;
+  }
+
+  boolean isNameUnused() {
+    return isNameUnused;
+  }
+
+  void setNameUnused(boolean isUnused) {
+    if (isUnused != isNameUnused) {
+      isNameUnused = isUnused;
+      encodeClaim(decodeTokens());
+    }
   }
 
   int getClaimId() {
@@ -310,6 +328,7 @@ final class CheckpointSession implements ActorLocal {
     }
     checkRewritable();
     isNameNew = false;
+    setNameUnused(false);
     waitingState = state;
     waitingWakeUp = wakeUp;
     waitingCallbacks = waitingCallbacks.isEmpty() ? new ArrayList<>(2) : waitingCallbacks;
@@ -470,8 +489,9 @@ final class CheckpointSession implements ActorLocal {
             () -> {
               TOKENS_CODEC.encode(tokens, encoded);
               encoded.writeInt(restorerHash);
-              if (isMovedStateSaved || movedCheckpoint.length > 0) {
+              if (isMovedStateSaved || movedCheckpoint.length > 0 || isNameUnused) {
                 encoded.writeBoolean(isMovedStateSaved).writeBytes(movedCheckpoint);
+                encoded.writeBoolean(isNameUnused);
               }
               return encoded.toByteArray();
             });
@@ -485,6 +505,7 @@ final class CheckpointSession implements ActorLocal {
     restorerHash = reader.getRemaining() == 0 ? 0 : reader.readInt();
     isMovedStateSaved = reader.getRemaining() > 0 && reader.readBoolean();
     movedCheckpoint = reader.getRemaining() > 0 ? reader.readBytes() : NO_SCHEMA;
+    isNameUnused = reader.getRemaining() > 0 && reader.readBoolean();
   }
 
   private long[] decodeTokens() {

@@ -31,6 +31,9 @@ final class DurableState<S> {
   /** Null until a client's stream needs it, which spares most actors half a kilobyte. */
   private @Nullable InputSessions sessions;
 
+  /** The last encoding of {@link #sessions}, until anything may have changed them. */
+  private byte @Nullable [] encodedSessions;
+
   /** Null until the first durable message. */
   private @Nullable Outbox outbox;
 
@@ -100,15 +103,27 @@ final class DurableState<S> {
     wakeUpVersion = ++version;
   }
 
+  /** The caller may change them until the next encoding, or {@link #markSessionsChanged}. */
   InputSessions getSessions() {
+    encodedSessions = null;
     sessions = Objects.requireNonNullElseGet(sessions, InputSessions::new);
     return sessions;
   }
 
   /** See {@link InputSessions#tryAdvanceEpoch}. */
   boolean tryAdvanceEpoch(StreamStamp stamp, long nowSeconds) {
-    return (sessions == null && stamp.retentionSeconds() == 0)
-        || getSessions().tryAdvanceEpoch(stamp, nowSeconds);
+    if (sessions == null && stamp.retentionSeconds() == 0) {
+      return true;
+    }
+    InputSessions table = sessions == null ? getSessions() : sessions;
+    int count = table.countExpirable();
+    InputSessions.Watermark watermark = table.findWatermark(stamp.streamId());
+    boolean isCurrent = table.tryAdvanceEpoch(stamp, nowSeconds);
+    if (table.countExpirable() != count
+        || !Objects.equals(table.findWatermark(stamp.streamId()), watermark)) {
+      encodedSessions = null;
+    }
+    return isCurrent;
   }
 
   InputSessions.@Nullable Watermark findWatermark(long streamId) {
@@ -124,7 +139,7 @@ final class DurableState<S> {
 
   void removeExpired(long nowSeconds) {
     if (sessions != null) {
-      sessions.removeExpired(nowSeconds);
+      getSessions().removeExpired(nowSeconds);
     }
   }
 
@@ -184,8 +199,11 @@ final class DurableState<S> {
     if (sessions == null && outbox == null && !isStopStored()) {
       return StoredStreams.NONE;
     }
+    if (encodedSessions == null && sessions != null) {
+      encodedSessions = sessions.toBytes();
+    }
     return new StoredStreams(
-        sessions == null ? new byte[0] : sessions.toBytes(),
+        encodedSessions == null ? new byte[0] : encodedSessions,
         outbox == null ? new byte[0] : outbox.toBytes(),
         false,
         isStopStored());
@@ -193,6 +211,7 @@ final class DurableState<S> {
 
   private void setStreams(StoredStreams streams) {
     sessions = null;
+    encodedSessions = null;
     if (streams.sessions().length > 0) {
       getSessions().replaceAll(streams.sessions());
     }
@@ -205,6 +224,7 @@ final class DurableState<S> {
   }
 
   void markSessionsChanged() {
+    encodedSessions = null;
     sessionsVersion = ++version;
   }
 

@@ -33,6 +33,11 @@ final class Outbox {
   /** The streams that are not closing. It is never iterated. */
   private final Map<ActorKey, OutboxStream> openStreams = new HashMap<>(2);
 
+  /** The last result of {@link #toBytes}, until a stream is added or removed. */
+  private byte @Nullable [] encoded;
+
+  private long encodedWakeMillis;
+
   static Outbox fromBytes(byte[] bytes) {
     Outbox outbox = new Outbox();
     WireReader reader = new WireReader().wrap(bytes);
@@ -50,15 +55,21 @@ final class Outbox {
         : new WireReader().wrap(bytes).readSignedVarLong();
   }
 
-  /** Returns no bytes if it is empty. */
+  /** Returns no bytes if it is empty, and the same array for as long as nothing has changed. */
   byte[] toBytes() {
     if (isEmpty()) {
       return new byte[0];
     }
-    WireWriter writer = new WireWriter().writeSignedVarLong(wakeMillis);
-    List<byte[]> schemas = new ArrayList<>(1);
-    streams.forEach(stream -> stream.write(writer, schemas));
-    return writer.toByteArray();
+    if (encoded == null
+        || encodedWakeMillis != wakeMillis
+        || !streams.stream().allMatch(OutboxStream::isAsWritten)) {
+      WireWriter writer = new WireWriter().writeSignedVarLong(wakeMillis);
+      List<byte[]> schemas = new ArrayList<>(1);
+      streams.forEach(stream -> stream.write(writer, schemas));
+      encoded = writer.toByteArray();
+      encodedWakeMillis = wakeMillis;
+    }
+    return encoded;
   }
 
   /**
@@ -83,6 +94,7 @@ final class Outbox {
   }
 
   void addStream(OutboxStream stream) {
+    encoded = null;
     streams.add(stream);
     if (!stream.isClosing) {
       openStreams.put(stream.target.key(), stream);
@@ -96,6 +108,7 @@ final class Outbox {
   }
 
   void removeClosedStream(OutboxStream stream) {
+    encoded = null;
     streams.remove(stream);
   }
 }

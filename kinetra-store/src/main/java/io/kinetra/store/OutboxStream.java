@@ -49,6 +49,10 @@ final class OutboxStream {
     }
   }
 
+  /** All that a stream's encoding depends on, since a sequence always names the same message. */
+  private record Content(
+      long sessionId, boolean isClosing, boolean isIdle, long firstSequence, long nextSequence) {}
+
   private static final int MAX_MESSAGE_COUNT = 1_024;
 
   /** A stream's sequences begin with the store's epoch at its creation in their upper bits. */
@@ -85,6 +89,8 @@ final class OutboxStream {
 
   /** The highest sequence of a finished transmission that may have found the session, or 0. */
   long lastSentSequence;
+
+  private @Nullable Content writtenContent;
 
   int pendingCount;
 
@@ -204,8 +210,18 @@ final class OutboxStream {
     return message;
   }
 
+  /** Returns whether {@link #write} would repeat its last output. */
+  boolean isAsWritten() {
+    return getContent().equals(writtenContent);
+  }
+
+  private Content getContent() {
+    return new Content(sessionId, isClosing, isIdle, getFirstSequence(), nextSequence);
+  }
+
   /** Each schema is written at its first use, and then as its index in {@code schemas}. */
   void write(WireWriter writer, List<byte[]> schemas) {
+    writtenContent = getContent();
     writer
         .writeString(target.kind().name())
         .writeString(target.getName())

@@ -29,7 +29,9 @@ final class ReplicaSession {
     CheckpointSession session = CheckpointSession.of(context);
     context.runEffect(
         ReplicaEffects.RESTORE,
-        new ReplicaEffects.Restore(session.getClaimId(), session.getWriteCount()),
+        new ReplicaEffects.Restore(
+            session.getClaimId(),
+            session.isNameUnused() ? ReplicaEffects.Restore.UNUSED_NAME : session.getWriteCount()),
         outcome -> {
           if (!(outcome instanceof Outcome.Ok<Restored> ok)) {
             onFailure.accept(CheckpointSession.describeFailure(outcome));
@@ -37,6 +39,7 @@ final class ReplicaSession {
             context.raiseFencingTokenFloor(Math.max(0, ok.value().claimToken()));
             stopAsFenced(context);
           } else {
+            session.setNameUnused(ok.value().claimToken() == Restored.UNUSED_NAME);
             onRestored.accept(
                 ok.value(),
                 session.inspectState(
@@ -54,6 +57,7 @@ final class ReplicaSession {
       boolean isUrgent,
       CheckpointSession.WriteCallback callback) {
     CheckpointSession session = CheckpointSession.of(context);
+    session.setNameUnused(false);
     StoredState state = version.state();
     if (state == null || state.streams().isDeleted()) {
       session.discardUnknownComponents();

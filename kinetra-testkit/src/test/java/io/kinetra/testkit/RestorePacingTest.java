@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.kinetra.api.AsyncEffectHandler;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
+import io.kinetra.api.StopReason;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore;
+import io.kinetra.store.DurableContext;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts are as fast as the store and the heap allow, and a read leaves nothing in the store. */
 class RestorePacingTest {
@@ -101,6 +107,31 @@ class RestorePacingTest {
     assertThat(hasRow("read")).isFalse();
     assertThat(actors.readBalance("saved")).isOne();
     assertThat(actors.readBalance("set")).isEqualTo(7);
+  }
+
+  @ParameterizedTest(name = "isReplicated={0}")
+  @ValueSource(booleans = {false, true})
+  void leavesNoRowOfANameThatWasOnlyReadAndHasMoved(boolean isReplicated) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    actors.definition = actors.definition.withIdleTimeout(Duration.ofSeconds(10));
+    SimulatedCluster cluster = actors.start(SimulatedCluster.builder(1, 4));
+    actors.runSeconds(3);
+    List<String> names =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "a" + index)
+            .filter(name -> actors.readBalance(name) == 0 && actors.findHost(name) == 3)
+            .toList();
+    actors.ask(names.get(1), DurableContext::deleteState);
+    actors.ask(names.get(2), context -> context.setState(new long[] {7}));
+
+    cluster.leave(3);
+    actors.waitForExit(3);
+    actors.runSeconds(25);
+
+    assertThat(actors.stopReasons).containsSubsequence(StopReason.MIGRATED, StopReason.FINISHED);
+    assertThat(hasRow(names.get(0))).as("the row of the name that was read").isFalse();
+    assertThat(hasRow(names.get(1))).as("the row of the deleted state").isTrue();
+    assertThat(actors.readBalance(names.get(2))).isEqualTo(7);
   }
 
   private boolean hasRow(String name) {

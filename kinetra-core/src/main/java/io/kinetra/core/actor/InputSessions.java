@@ -131,6 +131,11 @@ public final class InputSessions implements ActorLocal, SessionTable {
     }
   }
 
+  /** Returns the number of the entries that {@link #removeExpired} may drop. */
+  public int countExpirable() {
+    return watermarks.size() + (keys == null ? 0 : keys.getCount());
+  }
+
   public void removeKey(long streamId) {
     getKeys().removeSession(streamId);
   }

@@ -30,6 +30,10 @@ final class KeySessions implements SessionTable {
     return sessions.isEmpty();
   }
 
+  int getCount() {
+    return sessions.size();
+  }
+
   void removeExpired(long nowSeconds) {
     while (!sessions.isEmpty()
         && sessions.get(sessions.firstLongKey()).lastUseSeconds + RETENTION_SECONDS < nowSeconds) {

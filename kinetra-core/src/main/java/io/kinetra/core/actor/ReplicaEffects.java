@@ -33,7 +33,10 @@ public final class ReplicaEffects {
    * @param claimId that of the activation's earlier writes to the store
    * @param writeCount the number of those writes
    */
-  public record Restore(int claimId, long writeCount) {}
+  public record Restore(int claimId, long writeCount) {
+    /** The {@code writeCount} of a name that its earlier activations have only read as absent. */
+    public static final long UNUSED_NAME = -1;
+  }
 
   /** What an activation may do with its restored state. */
   public enum Verdict {
@@ -50,7 +53,10 @@ public final class ReplicaEffects {
   }
 
   /** The answer to a {@link Restore}. */
-  public record Restored(Verdict verdict, long claimToken, byte[] state) {}
+  public record Restored(Verdict verdict, long claimToken, byte[] state) {
+    /** The {@code claimToken} of a name whose row has only ever had claims. */
+    public static final long UNUSED_NAME = -1;
+  }
 
   /** What waits until the store has a {@link Change}. */
   public enum StoreWait {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * order.
  *
  * @param sessionId for {@code OPEN}, which has no session yet, a hash of the caller. A durable
- *     sender has the Unix second of its restored outbox in the upper half, or else 0
+ *     sender has the store's epoch in which a restored stream was created, or else 0
  * @param sequence for {@code OPEN}, that of the first input
  * @param firstUnconfirmed the lowest sequence whose outcome the sender may ask for again. A key has
  *     none, and uses it for {@link #getHashExtension}

@@ -411,7 +411,7 @@ final class Replica implements RowClient.Listener {
     Call<?> call = restoreCall;
     if (call != null) {
       restoreCall = null;
-      call.finish(owner.createRestoreResult(result, claimToken, state));
+      call.finish(owner.createRestoreResult(result, claimToken, row.isNameUnused(), state));
     }
   }
 

@@ -372,8 +372,9 @@ public final class Replicas extends DataComponent {
     return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
   }
 
-  Outcome<?> createRestoreResult(Verdict verdict, long claimToken, byte[] state) {
-    Restored restored = new Restored(verdict, claimToken, state);
+  Outcome<?> createRestoreResult(Verdict verdict, long claimToken, boolean isUnused, byte[] state) {
+    long token = isUnused && verdict == Verdict.PROVEN ? Restored.UNUSED_NAME : claimToken;
+    Restored restored = new Restored(verdict, token, state);
     return createResult(Codecs.toBytes(ReplicaEffects.RESTORE.outputCodec(), restored));
   }
 

@@ -52,7 +52,8 @@ final class RowClient {
     this.time = time;
     this.effectStarter = effectStarter;
     this.claim = claim;
-    this.writeCount = writeCount;
+    isNameNew = writeCount == ReplicaEffects.Restore.UNUSED_NAME;
+    this.writeCount = Math.max(0, writeCount);
     this.budget = budget;
     this.listener = listener;
   }
@@ -72,7 +73,8 @@ final class RowClient {
           ReplicaEffects.LOAD_ROW,
           claim,
           loaded -> {
-            isNameNew = origin == null && loaded.isNew();
+            boolean isAbsent = !loaded.row().isOpen() && loaded.row().state().length == 0;
+            isNameNew = origin == null && (loaded.isNew() || (isNameNew && isAbsent));
             callback.accept(loaded);
           });
       return;
@@ -113,11 +115,15 @@ final class RowClient {
    * Removes the row of a name that has only been read, if {@code isFinished}. No call may follow.
    */
   void releaseUnusedClaim(boolean isFinished) {
-    if (isFinished && isNameNew && writeCount == 0) {
+    if (isFinished && isNameUnused()) {
       Call<?> call = Call.createEffectCall(ReplicaEffects.RELEASE_ROW, claim);
       call.listener = unused -> {};
       effectStarter.accept(call);
     }
+  }
+
+  boolean isNameUnused() {
+    return isNameNew && writeCount == 0;
   }
 
   void raisePriorityIf(boolean isAwaited) {
