@@ -12,6 +12,8 @@ import io.kinetra.node.KinetraNode;
 import io.kinetra.store.DurableContext;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Compares forms of the actor API on nodes in this JVM. The forms of a case alternate, and each
@@ -212,9 +215,13 @@ public final class ApiBenchmarks {
     }
   }
 
-  /** Returns the CPU time of this JVM, without the database's. */
+  /**
+   * Returns the CPU time of the Java threads, without the compilers, the collector and the
+   * database.
+   */
   private static long readCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    return LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
   }
 
   private static void measureListing() throws Exception {
