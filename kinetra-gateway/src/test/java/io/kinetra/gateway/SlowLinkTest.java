@@ -13,6 +13,7 @@ import io.kinetra.node.EmbeddedCluster;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.protocol.ClientFrame;
 import io.kinetra.protocol.GatewayFrame;
+import io.kinetra.protocol.Status;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -190,6 +191,25 @@ class SlowLinkTest implements GatewayApplication {
 
     socket.takeFrame(GatewayFrame.Goodbye.class);
     assertThat(socket.getSkippedFrames()).noneMatch(GatewayFrame.Event.class::isInstance);
+  }
+
+  @Test
+  void refusesRequestsWhileItsGoodbyeWaitsForALastUpdate() throws Exception {
+    findGatewayChannel().config().setOption(ChannelOption.SO_SNDBUF, 32 << 10);
+    gateway.createRoom("a");
+    TestBinarySocket observer = TestBinarySocket.open(gateway, "bob", 0);
+    for (TestBinarySocket watcher : List.of(socket, observer)) {
+      watcher.send(new ClientFrame.Watch(1, "room/a", 0, 0));
+      watcher.takeFrame(GatewayFrame.State.class);
+    }
+    node.tell(TestApplication.ROOM.getRef("a"), ":finishLarge").join();
+    observer.takeFrame(GatewayFrame.Detached.class);
+    observer.abort();
+
+    socket.send(new ClientFrame.Leave());
+
+    assertThat(socket.call("room/a", "name", "").status()).isEqualTo(Status.UNAVAILABLE);
+    socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
   }
 
   /** Returns the gateway's end of {@link #socket}, which is its only connection. */

@@ -16,8 +16,6 @@ import io.kinetra.protocol.MalformedFrameException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -46,7 +44,6 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private static final int CONTROL_FRAME_BURST = 1_024;
   private static final long MIN_READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_IGNORED_INPUT_RATE = 8 * InputWindow.MAX_COUNT;
-  private static final int RENEWAL_DIVISOR = 5;
 
   final Fences fences = new Fences();
   final ClientClock clientClock = new ClientClock();
@@ -74,8 +71,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private long streamId;
   private volatile int epoch;
 
-  /** When to ask for a new token; null once that is done, or without tokens. */
-  private @Nullable Instant renewalTime;
+  private final RenewalTimer renewalTimer = new RenewalTimer();
 
   /** A new token that waits for a fetch of its issuer's keys. */
   private @Nullable String pendingToken;
@@ -116,6 +112,11 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     } catch (Throwable e) {
       handleFrameFailure(e);
     }
+  }
+
+  @Override
+  void refuseLateRequests(byte[] message) {
+    Goodbyes.refuseRequests(message, writer);
   }
 
   @Override
@@ -246,7 +247,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     Caller caller = opened.getCaller();
     streamId = Objects.requireNonNull(opened.getStamp()).streamId();
     gateway.connectionsByStream.merge(streamId, this, BinaryConnection::chooseLater);
-    scheduleRenewal(caller);
+    renewalTimer.scheduleFor(caller);
     sendFrame(
         new GatewayFrame.Welcome(
             caller.id(),
@@ -289,19 +290,9 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
   private void applyPendingToken() {
     if (pendingToken != null && session != null && session.tryReplaceToken(pendingToken)) {
       pendingToken = null;
-      scheduleRenewal(session.getCaller());
+      renewalTimer.scheduleFor(session.getCaller());
       recheckAccess(actor -> true);
     }
-  }
-
-  private void scheduleRenewal(Caller caller) {
-    Instant expiry = caller.expiry();
-    renewalTime =
-        expiry.equals(Instant.MAX)
-            ? null
-            : expiry
-                .minus(Duration.between(Instant.now(), expiry).dividedBy(RENEWAL_DIVISOR))
-                .minusNanos(CHECK_INTERVAL_NANOS);
   }
 
   private void handleRequest(ClientSession openSession, ClientFrame.Request request) {
@@ -525,8 +516,7 @@ final class BinaryConnection extends WebSocketConnection<BinaryWriter> {
     ignoredInputCount = 0;
     gateway.failures.runUnlessRefused(null, this::applyPendingToken, this::refuseConnection);
     List.copyOf(channels.values()).forEach(ClientChannel::runPeriodicTasks);
-    if (renewalTime != null && Instant.now().isAfter(renewalTime)) {
-      renewalTime = null;
+    if (renewalTimer.pollExpiry()) {
       sendFrame(new GatewayFrame.Renew());
     }
     sendPeriodicPing();

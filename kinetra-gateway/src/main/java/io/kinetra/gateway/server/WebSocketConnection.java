@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
@@ -95,6 +96,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
   /** Runs when the socket takes bytes again, before the waiting updates fill it. */
   void resumeBlockedChannels() {}
 
+  /** Runs for a binary message while the close waits for updates. */
+  void refuseLateRequests(byte[] message) {}
+
   /** Runs before the client's close frame or the end of the socket is handled. */
   void handleInputEnd() {}
 
@@ -116,6 +120,9 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
     } else {
       isSlow = true;
       setCloseTimeout();
+      if (writer.isCloseDeferred() && frame instanceof BinaryWebSocketFrame) {
+        refuseLateRequests(ByteBufUtil.getBytes(frame.content()));
+      }
     }
   }
 
