@@ -11,4 +11,4 @@ K104: actors that a restored backup lacked were listed as lost, and those with a
 
 **Tests.** `FinalStateAcceptanceTest.reportsNoLossForTheOldCopiesOfAHolder` and `createsNoActorThatARestoredDatabaseLacks`.
 
-**Not done.** The file stays until the next graceful stop. Deleting it earlier would not help a node that first starts after the acceptance.
+**Later.** The file is now [deleted after its use](bug-held-copies-fill-disk.md). That alone would not help a node that first starts after the acceptance.

@@ -267,6 +267,11 @@ public final class DataLoop implements Loop {
     actors.inheritances.addFinalStates(states);
   }
 
+  /** Returns true only once the store has, or supersedes, all of {@link #addFinalStates}. */
+  public boolean areFinalStatesUsed() {
+    return actors.inheritances.areFinalStatesUsed();
+  }
+
   /** Returns the replicated states that the store lacks. No further input may follow. */
   public List<FinalState> listFinalStates() {
     return actors.inheritances.listFinalStates(copies.table);

@@ -20,6 +20,7 @@ import io.kinetra.node.loop.DataDriver;
 import io.kinetra.node.loop.LoopWatchdog;
 import io.kinetra.node.socket.UdpSocket;
 import io.kinetra.node.storage.DataDirectory;
+import io.kinetra.node.storage.FinalStateWriter;
 import io.kinetra.recording.Recorder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,7 @@ final class CoreRuntime {
   private final Core core;
   private final LongSupplier clock;
   private final DataPortMonitor dataPort = new DataPortMonitor();
-  private final @Nullable DataDirectory dataDirectory;
+  final @Nullable DataDirectory dataDirectory;
   private final Thread controlThread;
 
   /** Until then names are refused, because an earlier member's lease may still run. */
@@ -240,19 +241,22 @@ final class CoreRuntime {
   }
 
   /**
-   * Follows {@link #awaitStop} at the end of a drain, and returns whether the disk has the states.
+   * Follows {@link #awaitStop} at the end of a drain, and returns whether {@code writer} has got
+   * the states.
    *
-   * @param hasFirstCoreWritten unless so, the file stays if that core has got states from it
+   * @param hasFirstCoreStates unless so, the file stays if that core has got states from it
    */
-  boolean tryWriteFinalStates(boolean hasFirstCoreWritten) {
-    if (dataDirectory == null || (hasPassedStates && !hasFirstCoreWritten)) {
+  boolean tryAddFinalStatesTo(FinalStateWriter writer, boolean hasFirstCoreStates) {
+    if (dataDirectory == null || (hasPassedStates && !hasFirstCoreStates)) {
       return false;
     }
     List<FinalState> states = data.listFinalStates(MAX_BLOCKED_NANOS);
     if (states == null) {
       LOGGER.error("Cannot keep the replicated states, because the data loop does not stop");
+      return false;
     }
-    return states != null && dataDirectory.writeFinalStates(states);
+    dataDirectory.addFinalStatesTo(writer, states);
+    return true;
   }
 
   void submitDrain(boolean isForced) {

@@ -81,6 +81,8 @@ final class NodeRuntime {
   /** Completes like {@link #stopRequest}, after everything has been released. */
   final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
 
+  private final FinalStateManager finalStates = new FinalStateManager();
+
   private final AtomicInteger leftCount = new AtomicInteger();
   private boolean hasBeenMember;
 
@@ -243,6 +245,12 @@ final class NodeRuntime {
           cores.forEach(core -> core.storeEpochs.recheckRefusal());
         },
         BlockerLog.CHECK_INTERVAL_NANOS);
+    if (FinalStateManager.hasFiles(cores)) {
+      scheduleTask(
+          resources.createScheduler("final-states"),
+          () -> finalStates.deleteUsedFiles(cores),
+          FinalStateManager.CHECK_INTERVAL_NANOS);
+    }
     if (settings.keyRing() instanceof KeyFileWatcher watcher) {
       scheduleTask(
           resources.createScheduler("keys"),
@@ -473,8 +481,7 @@ final class NodeRuntime {
       Thread.currentThread().interrupt();
     }
     if (drainMonitor.isDraining()) {
-      boolean hasWritten = firstCore.tryWriteFinalStates(/* hasFirstCoreWritten= */ false);
-      cores.stream().skip(1).forEach(core -> core.tryWriteFinalStates(hasWritten));
+      failure = finalStates.write(cores, failure);
     }
     resources.closeAll();
     String address = settings.identity().address().toString();

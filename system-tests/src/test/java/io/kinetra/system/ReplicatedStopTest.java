@@ -11,15 +11,19 @@ import io.kinetra.api.Outcome;
 import io.kinetra.api.Refusal;
 import io.kinetra.core.config.Config;
 import io.kinetra.node.EmbeddedCluster;
+import io.kinetra.node.FinalStateWriteException;
 import io.kinetra.node.KinetraNode;
 import io.kinetra.node.NodeConfig;
 import io.kinetra.store.DurableKind;
 import io.kinetra.store.JdbcCheckpointStore;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -153,6 +157,45 @@ class ReplicatedStopTest {
     } finally {
       handlerRelease.complete(null);
     }
+  }
+
+  private long countFinalStateFiles() {
+    return IntStream.range(0, NODE_COUNT)
+        .mapToObj(index -> directory.resolve("node-" + index))
+        .flatMap(node -> Stream.of(node, node.resolve("core-1")))
+        .filter(core -> Files.exists(core.resolve("final_states")))
+        .count();
+  }
+
+  @Test
+  void deletesTheFinalStatesOnceTheStoreHasThem() throws Exception {
+    startActors(2);
+    database.crash();
+    waitForStates(2, 2);
+    stopNodes();
+    assertThat(countFinalStateFiles()).isPositive();
+    database.start();
+
+    startNodes(2);
+
+    waitUntil(() -> countFinalStateFiles() == 0);
+    assertThat(database.queryNumber(OPEN_ROWS_SQL)).isZero();
+    waitForStates(0, 2);
+  }
+
+  @Test
+  void failsAStopThatCannotWriteItsFinalStates() throws Exception {
+    startActors(1);
+    database.crash();
+    for (int index = 0; index < NODE_COUNT; index++) {
+      Files.createDirectories(directory.resolve("node-" + index + "/final_states.tmp/obstacle"));
+    }
+
+    stopNodes();
+
+    assertThat(nodes)
+        .map(node -> node.getTermination().handle((result, failure) -> failure.getCause()).join())
+        .hasAtLeastOneElementOfType(FinalStateWriteException.class);
   }
 
   @Test

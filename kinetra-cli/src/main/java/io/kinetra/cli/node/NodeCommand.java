@@ -6,6 +6,7 @@ import io.kinetra.config.BadInputException;
 import io.kinetra.gateway.Gateway;
 import io.kinetra.node.AdminCommands;
 import io.kinetra.node.ApplicationLoader;
+import io.kinetra.node.FinalStateWriteException;
 import io.kinetra.node.GatewayUrls;
 import io.kinetra.node.JarCopies;
 import io.kinetra.node.KinetraNode;
@@ -56,6 +57,9 @@ public final class NodeCommand implements Callable<Integer> {
 
   /** EX_TEMPFAIL, on which a supervisor starts the node again. */
   private static final int RESTART_STATUS = 75;
+
+  /** EX_IOERR: the data directory lacks states that the store may lack too. */
+  private static final int WRITE_FAILURE_STATUS = 74;
 
   @Spec CommandSpec spec;
 
@@ -161,9 +165,16 @@ public final class NodeCommand implements Callable<Integer> {
       }
       return node.getTermination()
           .handle(
-              (result, failure) -> failure == null ? statusAfterDrain.get() : ExitStatus.FAILURE)
+              (result, failure) -> failure == null ? statusAfterDrain.get() : toExitStatus(failure))
           .join();
     }
+  }
+
+  /** {@code failure} is the wrapper in which a dependent future gets that of the node. */
+  private static int toExitStatus(Throwable failure) {
+    return failure.getCause() instanceof FinalStateWriteException
+        ? WRITE_FAILURE_STATUS
+        : ExitStatus.FAILURE;
   }
 
   /** Returns the exit status of the latest drain. A preparation counts for one that follows it. */

@@ -208,6 +208,11 @@ public final class DataDriver {
     tasks.forEach(task -> loop.execute(nowNanos, task));
   }
 
+  /** See {@link DataLoop#areFinalStatesUsed}. */
+  public CompletableFuture<Boolean> queryFinalStatesUsed() {
+    return stack.runQuery(nowNanos -> loop.areFinalStatesUsed());
+  }
+
   public CompletableFuture<DataStatus> requestStatus() {
     return stack.runQuery(nowNanos -> loop.getStatus());
   }

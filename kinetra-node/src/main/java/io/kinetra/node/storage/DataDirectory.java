@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +53,7 @@ public final class DataDirectory implements Closeable {
   public DataDirectory(Path path) throws IOException {
     PrivateFiles.createDirectories(path);
     hintFile = new HintFile(path);
-    finalStateFile = new FinalStateFile(path);
+    finalStateFile = new FinalStateFile(path, hintFile);
     storeIdFile = path.resolve("store_id");
     versionFile = path.resolve("version");
     lock = new DirectoryLock(path);
@@ -140,39 +141,33 @@ public final class DataDirectory implements Closeable {
    * @param unusedDirectories those of cores that no longer run, whose states this one adopts
    */
   public List<FinalState> readFinalStates(List<Path> unusedDirectories) {
-    List<FinalState> states = finalStateFile.read(hintFile);
+    List<FinalState> states = finalStateFile.read();
     for (Path directory : unusedDirectories) {
-      FinalStateFile file = new FinalStateFile(directory);
-      file.read(new HintFile(directory)).forEach(state -> states.add(state.withView(null)));
+      FinalStateFile file = new FinalStateFile(directory, new HintFile(directory));
+      file.read().forEach(state -> states.add(state.withView(null)));
       adoptedFiles.add(file);
     }
     return states;
   }
 
   /**
-   * Replaces those states, and blocks until the disk has them. It logs a failure, and returns
-   * false.
+   * Lets {@code stateWriter} replace the result of {@link #readFinalStates} with {@code states}.
    */
-  public boolean writeFinalStates(List<FinalState> states) {
-    try {
-      finalStateFile.write(states);
-      if (!states.isEmpty()) {
-        hintFile.syncDirectory();
-      }
-      if (states.stream().anyMatch(FinalState::hasState)) {
-        LOGGER.warn(
-            "The checkpoint store may lack {} replicated states and copies. Restart this node with its data"
-                + " directory, which has them",
-            states.size());
-      }
-      for (FinalStateFile file : adoptedFiles) {
-        file.write(List.of());
-      }
-      return true;
-    } catch (IOException e) {
-      LOGGER.error("Cannot keep {} replicated states: {}", states.size(), e.toString());
-      return false;
-    }
+  public void addFinalStatesTo(FinalStateWriter stateWriter, List<FinalState> states) {
+    stateWriter.add(finalStateFile, states);
+    adoptedFiles.forEach(file -> stateWriter.add(file, List.of()));
+  }
+
+  /** Returns the files that the result of {@link #readFinalStates} has come from, if read whole. */
+  public List<Path> listFinalStateFiles() {
+    return Stream.concat(Stream.of(finalStateFile), adoptedFiles.stream())
+        .flatMap(file -> file.listReplaceableFiles().stream())
+        .toList();
+  }
+
+  /** Deletes those files, once the store has all that is needed of them. */
+  public void deleteFinalStateFiles() {
+    listFinalStateFiles().forEach(FinalStateFile::deleteOrLog);
   }
 
   /** Must precede the first view of this process, with which it can get newer copies. */
@@ -227,7 +222,7 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     DaemonThreads.shutDown(writer, 2);
-    finalStateFile.restoreView(hintFile::syncDirectory);
+    finalStateFile.restoreView();
     lock.close();
   }
 }

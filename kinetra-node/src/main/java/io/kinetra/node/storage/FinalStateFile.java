@@ -21,20 +21,22 @@ import java.io.DataOutputStream;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,8 @@ import org.slf4j.LoggerFactory;
  * (int32), its CRC-32C (int32), a format byte and the components of a {@link FinalState}. Release
  * 0.4.0 neither writes nor reads those after the state. The file {@code final_view} has one such
  * entry: the format byte, the number and the total length of the states, their {@link FinalView},
- * and the records without a state, which release 0.4.0 would take for empty states.
+ * and the records without a state, which release 0.4.0 would take for empty states. {@link
+ * FinalStateWriter} can leave further states in files with a number as their suffix.
  */
 final class FinalStateFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
@@ -59,21 +62,33 @@ final class FinalStateFile {
 
   private static final List<Source> SOURCES = List.of(Source.values());
 
-  interface DirectorySyncer {
-    void sync() throws IOException;
+  private static final Pattern FURTHER_FILE_NAME = Pattern.compile("final_states\\.(unread|\\d+)");
+  private static final int HEADER_LENGTH = 2 * Integer.BYTES;
+
+  /** Equal for entries that offer the same state with the same evidence. */
+  record Version(ActorKey key, long token, long sequence, Source source) {
+    static Version of(FinalState state) {
+      Remnant remnant = state.remnant();
+      ReplicaRecord record = remnant.record();
+      return new Version(remnant.key(), record.token(), record.sequence(), remnant.source());
+    }
   }
 
-  private final Path file;
+  /** The only file that release 0.4.0 reads. */
+  final Path file;
+
   private final Path unreadFile;
   private final Path viewFile;
+  private final HintFile hintFile;
 
-  /** The files of which {@link #read} has left out entries, which {@link #write} must keep. */
+  /** The files of which {@link #read} has left out entries, and which therefore stay whole. */
   private final Set<Path> incompleteFiles = new HashSet<>();
 
   /** The content of the view's file, from its deletion until it is void or replaced. */
   private volatile byte @Nullable [] deletedView;
 
-  FinalStateFile(Path directory) {
+  FinalStateFile(Path directory, HintFile hintFile) {
+    this.hintFile = hintFile;
     file = directory.resolve("final_states");
     unreadFile = directory.resolve("final_states.unread");
     viewFile = directory.resolve("final_view");
@@ -83,8 +98,7 @@ final class FinalStateFile {
    * Returns every entry that can be read, also of a file that an earlier process could not. It
    * deletes the view.
    */
-  List<FinalState> read(HintFile hintFile) {
-    DirectorySyncer directorySyncer = hintFile::syncDirectory;
+  List<FinalState> read() {
     List<FinalState> states = readEntries(file, FinalStateFile::decodeEntry);
     // Release 0.4.0 may have replaced the states, with shorter entries.
     int count = incompleteFiles.contains(file) ? -1 : states.size();
@@ -102,24 +116,87 @@ final class FinalStateFile {
         byte[] content = Files.readAllBytes(viewFile);
         Files.delete(viewFile);
         deletedView = content;
-        directorySyncer.sync();
+        syncDirectory();
         viewEntries.forEach(stateless -> addView(states, stateless));
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot delete {}, so the node does not use it: {}", viewFile, e.toString());
     }
-    addStoreEpoch(file, states, hintFile);
-    List<FinalState> unreadStates = readEntries(unreadFile, FinalStateFile::decodeEntry);
-    addStoreEpoch(unreadFile, unreadStates, hintFile);
-    states.addAll(unreadStates);
+    addStoreEpoch(file, states);
+    for (Path further : listFurtherFiles()) {
+      List<FinalState> furtherStates = readEntries(further, FinalStateFile::decodeEntry);
+      addStoreEpoch(further, furtherStates);
+      Set<Version> versions = states.stream().map(Version::of).collect(Collectors.toSet());
+      furtherStates.removeIf(state -> versions.contains(Version.of(state)));
+      states.addAll(furtherStates);
+    }
+    deleteOrLog(getTemporaryFile());
     return states;
+  }
+
+  private List<Path> listFurtherFiles() {
+    String[] names = Objects.requireNonNull(file.toAbsolutePath().getParent()).toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .filter(FURTHER_FILE_NAME.asMatchPredicate())
+        .sorted()
+        .map(file::resolveSibling)
+        .toList();
+  }
+
+  /** Returns the files of states, except those that {@link #read} could not read whole. */
+  List<Path> listReplaceableFiles() {
+    return Stream.concat(Stream.of(file), listFurtherFiles().stream())
+        .filter(path -> Files.exists(path) && !incompleteFiles.contains(path))
+        .toList();
+  }
+
+  /** Returns a path that does not exist, and that {@link #read} includes. */
+  Path findUnusedPath() {
+    for (int number = 1; ; number++) {
+      Path path = file.resolveSibling(file.getFileName() + "." + number);
+      if (!Files.exists(path)) {
+        return path;
+      }
+    }
+  }
+
+  /** Frees the name of {@link #file}, which must exist, and returns the file's new path. */
+  Path renameFile() throws IOException {
+    boolean isIncomplete = incompleteFiles.contains(file);
+    Path target = isIncomplete && !Files.exists(unreadFile) ? unreadFile : findUnusedPath();
+    Files.move(file, target, StandardCopyOption.ATOMIC_MOVE);
+    incompleteFiles.remove(target);
+    if (incompleteFiles.remove(file)) {
+      incompleteFiles.add(target);
+    }
+    return target;
+  }
+
+  /** Must precede a write of states, which the previous view does not describe. */
+  void prepareWrite() throws IOException {
+    discardView();
+    Files.deleteIfExists(viewFile);
+    Files.deleteIfExists(getTemporaryFile());
+    incompleteFiles.removeIf(Files::notExists);
+  }
+
+  void syncDirectory() throws IOException {
+    hintFile.syncDirectory();
+  }
+
+  static void deleteOrLog(Path path) {
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      LOGGER.warn("Cannot delete {}: {}", path, e.toString());
+    }
   }
 
   /**
    * Release 0.4.0 does not record the store's epoch at its stop. The hint has it only until this
    * process joins, so a later reader would take an acceptance since then for an earlier one.
    */
-  private void addStoreEpoch(Path source, List<FinalState> states, HintFile hintFile) {
+  private void addStoreEpoch(Path source, List<FinalState> states) {
     boolean lacksEpoch =
         !states.isEmpty()
             && states.stream()
@@ -143,7 +220,7 @@ final class FinalStateFile {
       PrivateFiles.createFile(temporaryFile).close();
       appendEntries(temporaryFile, states, FinalStateFile::encodeEntry);
       Files.move(temporaryFile, source, StandardCopyOption.ATOMIC_MOVE);
-      hintFile.syncDirectory();
+      syncDirectory();
     } catch (IOException e) {
       LOGGER.warn("Cannot add the store's epoch to {}: {}", source, e.toString());
     }
@@ -179,40 +256,24 @@ final class FinalStateFile {
   }
 
   /** Undoes the deletion by {@link #read}, unless the view has been discarded or replaced. */
-  void restoreView(DirectorySyncer directorySyncer) {
+  void restoreView() {
     byte[] content = deletedView;
     deletedView = null;
     try {
       if (content != null) {
         PrivateFiles.replace(viewFile, content);
-        directorySyncer.sync();
+        syncDirectory();
       }
     } catch (IOException e) {
       LOGGER.warn("Cannot write {} back: {}", viewFile, e.toString());
     }
   }
 
-  /** Skips a damaged entry by its length. */
   private <T> List<T> readEntries(Path source, Function<WireReader, T> decoder) {
     List<T> entries = new ArrayList<>();
-    if (!Files.exists(source)) {
-      return entries;
-    }
-    int entryCount = 0;
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(new FileInputStream(source.toFile())))) {
-      for (long remaining = Files.size(source); remaining > 0; entryCount++) {
-        int length = input.readInt();
-        int checksum = input.readInt();
-        remaining -= 2L * Integer.BYTES + length;
-        if (length <= 0 || remaining < 0) {
-          throw new IOException("an entry has the invalid length=" + length);
-        }
-        tryDecode(input.readNBytes(length), checksum, decoder).ifPresent(entries::add);
-      }
-      if (entries.size() < entryCount) {
-        throw new IOException(
-            (entryCount - entries.size()) + " entries are damaged or have a later format");
+    try {
+      if (Files.exists(source)) {
+        scanEntries(source, decoder, (entry, endOffset) -> entries.add(entry));
       }
     } catch (IOException e) {
       incompleteFiles.add(source);
@@ -221,51 +282,59 @@ final class FinalStateFile {
     return entries;
   }
 
+  /** Passes each state of {@code source} and the offset of its end to {@code consumer}. */
+  static void scanStates(Path source, ObjLongConsumer<FinalState> consumer) throws IOException {
+    scanEntries(source, FinalStateFile::decodeEntry, consumer);
+  }
+
   /**
-   * Replaces the file, or deletes it if there are no {@code states}. An unread one is renamed. The
-   * proven states are on the disk before the others are written, because a supervisor may not wait.
+   * Skips a damaged entry by its length, and throws after the last one. A partial last entry, or
+   * the zeros that a power failure leaves instead, are the end of an interrupted write.
    */
-  void write(List<FinalState> entries) throws IOException {
-    List<FinalState> states =
-        entries.stream()
-            .filter(FinalState::hasState)
-            .sorted(Comparator.comparing(FinalState::isSupplementary))
-            .toList();
-    Path temporaryFile = getTemporaryFile();
-    discardView();
-    Files.deleteIfExists(temporaryFile);
-    Files.deleteIfExists(viewFile);
-    // An interrupted append must not lose what the replaced file had.
-    boolean canAppend = !Files.exists(file);
-    Map<Boolean, List<FinalState>> statesByIsAppended =
-        states.stream().collect(Collectors.partitioningBy(state -> canAppend && !state.isProven()));
-    if (!states.isEmpty()) {
-      PrivateFiles.createFile(temporaryFile).close();
-      appendEntries(
-          temporaryFile,
-          Objects.requireNonNull(statesByIsAppended.get(false)),
-          FinalStateFile::encodeEntry);
+  private static <T> void scanEntries(
+      Path source, Function<WireReader, T> decoder, ObjLongConsumer<T> consumer)
+      throws IOException {
+    int skippedCount = 0;
+    long size = Files.size(source);
+    long offset = 0;
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(new FileInputStream(source.toFile())))) {
+      while (size - offset >= HEADER_LENGTH) {
+        int length = input.readInt();
+        int checksum = input.readInt();
+        if (length > size - offset - HEADER_LENGTH || (length == 0 && hasOnlyZeros(input))) {
+          break;
+        } else if (length <= 0) {
+          throw new IOException("an entry has the invalid length=" + length);
+        }
+        offset += HEADER_LENGTH + length;
+        Optional<T> entry = tryDecode(input.readNBytes(length), checksum, decoder);
+        if (entry.isPresent()) {
+          consumer.accept(entry.get(), offset);
+        } else {
+          skippedCount++;
+        }
+      }
     }
-    if (incompleteFiles.remove(file) && Files.exists(file)) {
-      Files.move(file, unreadFile, StandardCopyOption.ATOMIC_MOVE);
-      incompleteFiles.add(unreadFile);
-    }
-    if (states.isEmpty()) {
-      Files.deleteIfExists(file);
-    } else {
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-      appendEntries(
-          file, Objects.requireNonNull(statesByIsAppended.get(true)), FinalStateFile::encodeEntry);
-    }
-    writeView(entries, states.size());
-    if (!incompleteFiles.contains(unreadFile)) {
-      Files.deleteIfExists(unreadFile);
+    if (skippedCount > 0) {
+      throw new IOException(skippedCount + " entries are damaged or have a later format");
+    } else if (offset < size) {
+      LOGGER.warn("{} ends with a partial entry at offset={}", source, offset);
     }
   }
 
-  private void writeView(List<FinalState> states, int stateCount) throws IOException {
-    FinalView view = states.isEmpty() ? null : states.get(0).view();
-    if (view != null && states.stream().allMatch(state -> state.view() != null)) {
+  private static boolean hasOnlyZeros(DataInputStream input) throws IOException {
+    int value;
+    do {
+      value = input.read();
+    } while (value == 0);
+    return value < 0;
+  }
+
+  /** Follows the write of all {@code stateCount} states of {@code entries} to {@link #file}. */
+  void writeView(List<FinalState> entries, int stateCount) throws IOException {
+    FinalView view = entries.isEmpty() ? null : entries.get(0).view();
+    if (view != null && entries.stream().allMatch(state -> state.view() != null)) {
       long length = file.toFile().length();
       PrivateFiles.createFile(viewFile).close();
       appendEntries(
@@ -273,7 +342,7 @@ final class FinalStateFile {
           List.of(view),
           (value, entry) -> {
             value.write(entry.writeByte(FORMAT).writeVarLong(stateCount).writeLong(length));
-            states.stream()
+            entries.stream()
                 .filter(state -> state.hasRecord() && !state.hasState())
                 .forEach(state -> encodeEntry(state, entry));
           });
@@ -283,17 +352,32 @@ final class FinalStateFile {
   private static <T> void appendEntries(
       Path target, List<T> values, BiConsumer<T, WireWriter> encoder) throws IOException {
     try (FileOutputStream stream = new FileOutputStream(target.toFile(), /* append= */ true)) {
-      DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream, 1 << 16));
-      WireWriter entry = new WireWriter();
-      for (T value : values) {
-        encoder.accept(value, entry.clear());
-        output.writeInt(entry.getLength());
-        output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
-        output.write(entry.getBuffer(), 0, entry.getLength());
-      }
-      output.flush();
+      writeEntries(stream, values, encoder);
       stream.getFD().sync();
     }
+  }
+
+  static void writeStates(OutputStream stream, List<FinalState> states) throws IOException {
+    writeEntries(stream, states, FinalStateFile::encodeEntry);
+  }
+
+  /** Returns the number of bytes that {@link #writeStates} writes for {@code state}. */
+  static int computeEntryLength(FinalState state, WireWriter buffer) {
+    encodeEntry(state, buffer.clear());
+    return HEADER_LENGTH + buffer.getLength();
+  }
+
+  private static <T> void writeEntries(
+      OutputStream stream, List<T> values, BiConsumer<T, WireWriter> encoder) throws IOException {
+    DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream, 1 << 16));
+    WireWriter entry = new WireWriter();
+    for (T value : values) {
+      encoder.accept(value, entry.clear());
+      output.writeInt(entry.getLength());
+      output.writeInt(computeChecksum(entry.getBuffer(), entry.getLength()));
+      output.write(entry.getBuffer(), 0, entry.getLength());
+    }
+    output.flush();
   }
 
   private static void encodeEntry(FinalState state, WireWriter entry) {

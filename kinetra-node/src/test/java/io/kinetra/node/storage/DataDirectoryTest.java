@@ -56,6 +56,13 @@ class DataDirectoryTest {
     }
   }
 
+  private static void writeFinalStates(DataDirectory directory, List<FinalState> states)
+      throws IOException {
+    FinalStateWriter writer = new FinalStateWriter();
+    directory.addFinalStatesTo(writer, states);
+    writer.write();
+  }
+
   private static FinalState createFinalState(String name, Remnant.Source source) {
     byte[] metadata = new CopyHeader(CopyHeader.Use.CONTINUE, 7).encode();
     return new FinalState(
@@ -78,8 +85,8 @@ class DataDirectoryTest {
     FinalState doubtful = createFinalState("c2", Remnant.Source.DOUBTFUL);
     Path file = path.resolve("final_states");
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(
-          List.of(doubtful, createFinalState("c0", Remnant.Source.PROVEN), proven));
+      writeFinalStates(
+          directory, List.of(doubtful, createFinalState("c0", Remnant.Source.PROVEN), proven));
       byte[] content = Files.readAllBytes(file);
       content[10]++;
       Files.write(file, content);
@@ -87,7 +94,7 @@ class DataDirectoryTest {
       assertThat(directory.readFinalStates(List.of()))
           .usingRecursiveComparison()
           .isEqualTo(List.of(proven, doubtful));
-      directory.writeFinalStates(List.of());
+      writeFinalStates(directory, List.of());
 
       assertThat(file).doesNotExist();
       assertThat(path.resolve("final_states.unread")).hasBinaryContent(content);
@@ -97,11 +104,11 @@ class DataDirectoryTest {
   @Test
   void readsFinalStatesThatAnEarlierProcessCouldNot() throws IOException {
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(createFinalState("c0", Remnant.Source.PROVEN)));
+      writeFinalStates(directory, List.of(createFinalState("c0", Remnant.Source.PROVEN)));
       Files.move(path.resolve("final_states"), path.resolve("final_states.unread"));
 
       assertThat(directory.readFinalStates(List.of())).hasSize(1);
-      directory.writeFinalStates(List.of());
+      writeFinalStates(directory, List.of());
 
       assertThat(directory.readFinalStates(List.of())).isEmpty();
     }
@@ -112,7 +119,7 @@ class DataDirectoryTest {
     FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
     FinalState state = createFinalState("c0", Remnant.Source.HOST).withView(view);
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(state, state));
+      writeFinalStates(directory, List.of(state, state));
       FinalState first = directory.readFinalStates(List.of()).get(0);
       assertThat(first.view().address()).isEqualTo(view.address());
       assertThat(first.remnant().source()).isEqualTo(Remnant.Source.HOST);
@@ -120,7 +127,7 @@ class DataDirectoryTest {
           .extracting(FinalState::view)
           .containsOnlyNulls();
 
-      directory.writeFinalStates(List.of(state, state));
+      writeFinalStates(directory, List.of(state, state));
       byte[] content = Files.readAllBytes(path.resolve("final_states"));
       Files.write(path.resolve("final_states"), Arrays.copyOf(content, content.length / 2));
 
@@ -134,7 +141,8 @@ class DataDirectoryTest {
   void keepsTheFinalViewUntilAProcessHasJoined() throws IOException {
     FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
     try (DataDirectory stopped = new DataDirectory(path)) {
-      stopped.writeFinalStates(List.of(createFinalState("c0", Remnant.Source.HOST).withView(view)));
+      writeFinalStates(
+          stopped, List.of(createFinalState("c0", Remnant.Source.HOST).withView(view)));
     }
     try (DataDirectory failed = new DataDirectory(path)) {
       assertThat(failed.readFinalStates(List.of())).hasSize(1);
@@ -152,7 +160,7 @@ class DataDirectoryTest {
   void keepsTheFinalViewOfAMemberWithoutStates() throws IOException {
     FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"));
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(FinalState.ofView(view)));
+      writeFinalStates(directory, List.of(FinalState.ofView(view)));
 
       assertThat(path.resolve("final_states")).doesNotExist();
       assertThat(directory.readFinalStates(List.of()))
@@ -171,7 +179,7 @@ class DataDirectoryTest {
     ReplicaRecord record = new ReplicaRecord(2, 4, metadata, new byte[0]);
     Remnant moved = new Remnant(ActorKey.of("counter", "moved"), record, Remnant.Source.TAKER);
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(state, new FinalState(1, LastStore.NONE, view, moved)));
+      writeFinalStates(directory, List.of(state, new FinalState(1, LastStore.NONE, view, moved)));
 
       assertThat(directory.readFinalStates(List.of()))
           .allMatch(entry -> entry.view() != null)
@@ -189,7 +197,7 @@ class DataDirectoryTest {
     FinalView view = new FinalView(View.EMPTY, NodeAddress.parse("127.0.0.1:1"), List.of(proof));
     Remnant copy = createFinalState("c0", Remnant.Source.KEEPER).remnant();
     try (DataDirectory directory = new DataDirectory(path)) {
-      directory.writeFinalStates(List.of(new FinalState(1, LastStore.NONE, view, copy, false, 1)));
+      writeFinalStates(directory, List.of(new FinalState(1, LastStore.NONE, view, copy, false, 1)));
 
       FinalState state = directory.readFinalStates(List.of()).get(0);
 
@@ -220,7 +228,7 @@ class DataDirectoryTest {
     try (DataDirectory directory = new DataDirectory(path)) {
       // The first write creates the file, and the second one replaces it.
       for (int writeCount = 0; writeCount < 2; writeCount++) {
-        directory.writeFinalStates(List.of(held, proven, hosted));
+        writeFinalStates(directory, List.of(held, proven, hosted));
 
         assertThat(listEntryFormats()).containsExactly(1, 1, 2);
         assertThat(directory.readFinalStates(List.of()))
@@ -291,7 +299,7 @@ class DataDirectoryTest {
       assertThat(directory.readFinalStates(List.of())).isEmpty();
       Files.delete(file);
 
-      directory.writeFinalStates(List.of(state));
+      writeFinalStates(directory, List.of(state));
 
       assertThat(directory.readFinalStates(List.of())).hasSize(1);
     }

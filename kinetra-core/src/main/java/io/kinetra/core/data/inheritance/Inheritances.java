@@ -212,6 +212,14 @@ public final class Inheritances extends DataComponent {
     }
   }
 
+  /** A drain may have moved a state to a member that has yet to write it. */
+  public boolean areFinalStatesUsed() {
+    return finalStates.isEmpty()
+        && isEmpty()
+        && !retained.hasFinalStates()
+        && !cluster.isDraining();
+  }
+
   /** This process cannot offer such a state, so as a survivor it would prove an older copy. */
   private boolean hasStateOfRemovedKind(FinalView finalView) {
     int slot = finalView.view().findSlot(finalView.address());

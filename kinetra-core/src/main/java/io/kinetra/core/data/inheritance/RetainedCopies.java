@@ -74,6 +74,9 @@ final class RetainedCopies extends DataComponent {
   /** The activations of write-only copies; some may have ended since the last poll. */
   private final List<MovableActor> writers = new ArrayList<>(0);
 
+  /** The activations of final states, of which the first may still lack its row. */
+  private final ArrayDeque<MovableActor> finalStateActors = new ArrayDeque<>(0);
+
   /** What this process cannot use, but a later one may, as one that has the kind again. */
   private final List<FinalState> unusableStates = new ArrayList<>(0);
 
@@ -93,6 +96,19 @@ final class RetainedCopies extends DataComponent {
 
   boolean isEmpty() {
     return reservedByName.getCount() == 0 && unreserved.isEmpty() && deferred.isEmpty();
+  }
+
+  /** Returns whether a final state that {@link #isEmpty} ignores is still needed. */
+  boolean hasFinalStates() {
+    removeEndedFinalStateActors();
+    return !unusableStates.isEmpty() || !finalStateActors.isEmpty();
+  }
+
+  /** Such an activation stays until its row is complete, or leaves its remnant behind. */
+  private void removeEndedFinalStateActors() {
+    while (!finalStateActors.isEmpty() && !owner.replicas.hasReplica(finalStateActors.element())) {
+      finalStateActors.remove();
+    }
   }
 
   /** Reads {@code copies} from the next {@link #handleFirstView} on. */
@@ -435,6 +451,10 @@ final class RetainedCopies extends DataComponent {
       supplementaryTokens.put(copy.getKey(), origin.record().token());
     }
     owner.replicas.startFromCopy(actor, origin);
+    if (copy.finalState != null) {
+      removeEndedFinalStateActors();
+      finalStateActors.add(actor);
+    }
     if (copy.isWriteOnly) {
       writers.add(actor);
     }
