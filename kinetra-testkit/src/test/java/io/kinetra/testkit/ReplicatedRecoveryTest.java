@@ -11,6 +11,7 @@ import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicated actors through the automatic recovery from a lost quorum. */
 class ReplicatedRecoveryTest {
@@ -46,6 +47,40 @@ class ReplicatedRecoveryTest {
   void survivesTheCrashOfTheZoneWithTheQuorum(SimulationRun run) {
     startCounters(run, 8, 2);
     assertContinuesAfterRestart(0, 1, 2, 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K11: after a recovery, a copy continues only once the row has been read",
+      withExceptions = AssertionError.class)
+  void continuesWithoutTheStoreAfterTheCrashOfTheOlderOfTwoHosts() {
+    try (SimulatedCluster started = counters.start(SimulatedCluster.builder(1, 2))) {
+      cluster = started;
+      names = counters.startCounters(20);
+      counters.runSeconds(1);
+      counters.store.isDown = true;
+
+      assertContinuesAfterRestart(0);
+    }
+  }
+
+  /** No disk need have synced the eviction, so a recovery may not tell this from the last test. */
+  @SimulationTest(seedCount = 3)
+  void takesNoChangeBackThatTheFailedHostHadConfirmedInTheStore(SimulationRun run) {
+    startCounters(run, 2, 1);
+    run.allowOutage(cluster);
+    cluster.isolate(1);
+    counters.runSeconds(12);
+    names.forEach(name -> assertThat(counters.ask(name, REPLICATE)).isEqualTo(2));
+    counters.store.isDown = true;
+    cluster.crash(0).heal().restart(0);
+    counters.runSeconds(15);
+
+    names.forEach(
+        name -> assertThat(counters.tryAsk(name, READ)).isNotInstanceOf(Outcome.Ok.class));
+    counters.store.isDown = false;
+    counters.runSeconds(10);
+    names.forEach(name -> assertThat(counters.ask(name, READ)).as(name).isEqualTo(2));
   }
 
   @SimulationTest(seedCount = 3)
