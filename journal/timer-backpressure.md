@@ -31,6 +31,8 @@ Simulator, one run each with the schedule's own seed: requests answered, ticks h
 
 The trade is deliberate: fewer ticks than in 0.4.0, and more answers. The slow machine of `saturated-machine` has a quarter of the matches and now runs almost none of their ticks in time.
 Without any ticks, the requests of `crowded-machines` already fill its cores.
+Leaving timers 60% of the inputs instead of a quarter ran 33% of its ticks instead of 11%, and answered 91,453 requests instead of 117,485, without an eviction (one run each). That is the same trade at another point,
+and was not kept. `CrowdedMachineTest.handlesAsManyTicksAsTheLastRelease` is the expected failure.
 
 ### Stolen time
 

@@ -7,8 +7,10 @@ import io.kinetra.scenario.ScenarioReader;
 import io.kinetra.verify.report.Report;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Machines whose nodes' ticks exceed their one core answer most requests, and go on ticking. */
 class CrowdedMachineTest {
@@ -32,5 +34,13 @@ class CrowdedMachineTest {
     assertThat(report.oneWayMessages().pending()).isZero();
     assertThat((double) requests.ok() / requestCount).isGreaterThan(minAnsweredShare);
     assertThat(report.placement().matchHandledShare()).isGreaterThan(minTickShare);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "requests take the time in which release 0.4.0 ran 43% of the ticks",
+      withExceptions = AssertionError.class)
+  void handlesAsManyTicksAsTheLastRelease() {
+    answersRequestsAndHandlesTicks("crowded-machines", 0.6, 0.43);
   }
 }
