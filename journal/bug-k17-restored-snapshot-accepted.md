@@ -21,6 +21,8 @@
 
 **Wrong guess.** The first entry expected this to need wire version 7. Release 0.4.0 ignores the new row, and in a mixed cluster its nodes begin the epoch by their own rule.
 
+The first version left a node that restarted with fewer cores waiting for its former ones (`ReplicatedStopTest`). The present cores now check those records too.
+
 **Tests.** `StoreRollbackTest.waitsForEachRecentWriterOnARestartedServer`, the former expected failure, and those after it.
 
 **Cost.** If the database and all nodes crash, and a node that wrote then never returns with its data directory, the operator must run `store accept`. One more row for each node.

@@ -111,9 +111,9 @@ final class CoreRuntime {
             builder.wallClock,
             clock.getAsLong());
     if (dataDirectory != null && builder.dataDirectory != null) {
-      addFinalStates(
-          dataDirectory.readFinalStates(listUnusedDirectories(builder.dataDirectory, core)),
-          firstCore);
+      List<Path> unusedDirectories = listUnusedDirectories(builder.dataDirectory, core);
+      storeEpochs.adoptRecords(unusedDirectories);
+      addFinalStates(dataDirectory.readFinalStates(unusedDirectories), firstCore);
     }
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     control =

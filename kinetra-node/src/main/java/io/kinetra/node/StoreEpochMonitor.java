@@ -8,6 +8,7 @@ import io.kinetra.core.model.ControlCommand;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,6 +25,7 @@ import org.slf4j.LoggerFactory;
 final class StoreEpochMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(KinetraNode.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final String RECORD_FILE_NAME = "store_writes";
   private static final int START_TIMEOUT_SECONDS = 2;
 
   private final FencedStores stores;
@@ -40,7 +42,15 @@ final class StoreEpochMonitor {
     link = stores.findEpochLink();
     if (link != null && dataDirectory != null) {
       link.setRecordFileName(
-          dataDirectory.getStoreIdFile().resolveSibling("store_writes").toString());
+          dataDirectory.getStoreIdFile().resolveSibling(RECORD_FILE_NAME).toString());
+    }
+  }
+
+  /** Makes this core the witness for the former cores that had {@code directories}. */
+  void adoptRecords(List<Path> directories) {
+    if (link != null) {
+      link.setFormerRecordFileNames(
+          directories.stream().map(path -> path.resolve(RECORD_FILE_NAME).toString()).toList());
     }
   }
 

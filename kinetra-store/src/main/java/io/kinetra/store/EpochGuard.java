@@ -300,7 +300,9 @@ final class EpochGuard implements StoreEpochLink.Guard {
     Reading reading = table.readEpoch(membership);
     String recordFileName = link.findRecordFileName();
     if (recordFileName != null) {
-      StoreEpoch recorded = table.restoreRecord(Path.of(recordFileName), reading, membership);
+      List<Path> formerFiles = link.getFormerRecordFileNames().stream().map(Path::of).toList();
+      StoreEpoch recorded =
+          table.restoreRecord(Path.of(recordFileName), formerFiles, reading, membership);
       localEpoch = localEpoch.equals(StoreEpoch.NONE) ? recorded : localEpoch;
     }
     boolean isLocal = membership.epoch().equals(StoreEpoch.NONE);

@@ -3,6 +3,7 @@ package io.kinetra.store;
 import io.kinetra.core.actor.StoreMembership;
 import io.kinetra.core.model.StoreEpoch;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One node's access to the {@link EpochRow} of a store. */
@@ -64,8 +65,12 @@ interface EpochTable {
    */
   boolean mayBeInUse(@Nullable EpochRow row) throws Exception;
 
-  /** Continues the record of this node's writes in {@code file}, and returns its epoch. */
-  default StoreEpoch restoreRecord(Path file, Reading reading, StoreMembership membership) {
+  /**
+   * Continues the record of this node's writes in {@code file}, and returns its epoch. The node
+   * also checks the writes in {@code formerFiles}, whose cores no longer run.
+   */
+  default StoreEpoch restoreRecord(
+      Path file, List<Path> formerFiles, Reading reading, StoreMembership membership) {
     return StoreEpoch.NONE;
   }
 

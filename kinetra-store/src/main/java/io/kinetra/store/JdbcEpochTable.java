@@ -53,6 +53,9 @@ final class JdbcEpochTable implements EpochTable {
   private volatile @Nullable SaveCounters counters;
   private volatile @Nullable WriterRecord record;
 
+  /** Those of the cores that an earlier process had, and this one lacks. */
+  private volatile List<SaveCounters> formerCounters = List.of();
+
   /** The cluster and the epoch in which this node or its data directory has last served. */
   private volatile long servedClusterId;
 
@@ -104,14 +107,25 @@ final class JdbcEpochTable implements EpochTable {
   }
 
   @Override
-  public StoreEpoch restoreRecord(Path file, Reading reading, StoreMembership membership) {
+  public StoreEpoch restoreRecord(
+      Path file, List<Path> formerFiles, Reading reading, StoreMembership membership) {
     if (record == null) {
       WriterRecord opened = new WriterRecord(file);
       record = opened;
       WriterRecord.Entry entry = opened.readEntry();
-      if (entry != null
-          && entry.clusterId() == membership.clusterId()
-          && entry.epoch().storeId() == reading.storeId()) {
+      formerCounters =
+          formerFiles.stream()
+              .map(former -> new WriterRecord(former).readEntry())
+              .filter(former -> former != null && former.isOf(reading, membership))
+              .map(
+                  former ->
+                      new SaveCounters(
+                          former.writerName(),
+                          former.acceptedNumber(),
+                          former.values(),
+                          values -> {}))
+              .toList();
+      if (entry != null && entry.isOf(reading, membership)) {
         servedClusterId = entry.clusterId();
         servedEpoch = entry.epoch();
         counters = createCounters(entry.writerName(), entry.acceptedNumber(), entry.values());
@@ -196,12 +210,22 @@ final class JdbcEpochTable implements EpochTable {
     return database.executeWithoutEpoch(
         (unpinned, connection) -> {
           SqlDialect dialect = pinServer(unpinned, reading);
-          if (current.areAllStored(dialect, connection)) {
-            return false;
+          boolean areAllStored = current.areAllStored(dialect, connection);
+          for (SaveCounters former : listFormerCounters(current)) {
+            areAllStored &= former.areAllStored(dialect, connection);
           }
-          EpochReader.markStore(dialect, connection, reading);
-          return true;
+          if (!areAllStored) {
+            EpochReader.markStore(dialect, connection, reading);
+          }
+          return !areAllStored;
         });
+  }
+
+  /** An acceptance has given up the saves of the others. */
+  private List<SaveCounters> listFormerCounters(SaveCounters own) {
+    return formerCounters.stream()
+        .filter(former -> former.acceptedNumber == own.acceptedNumber)
+        .toList();
   }
 
   @Override
@@ -217,6 +241,13 @@ final class JdbcEpochTable implements EpochTable {
         database.executeWithoutEpoch(
             (unpinned, connection) -> {
               SqlDialect dialect = pinServer(unpinned, reading);
+              for (SaveCounters former : listFormerCounters(own)) {
+                // An older record may name an address that another writer has had since.
+                if (former.isRecent(dialect, connection)) {
+                  var unusedNames = former.confirmTimeline(dialect, connection, reading.server());
+                  unusedNames = former.confirmInstance(dialect, connection, reading.server());
+                }
+              }
               // Another node's user may lack the privilege that proves the standby's name.
               List<String> names = own.confirmTimeline(dialect, connection, reading.server());
               boolean areAllRequired = required == Witnesses.ALL;

@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.Codec;
 import io.kinetra.api.Codecs;
+import io.kinetra.core.actor.StoreMembership;
 import io.kinetra.core.model.StoreEpoch;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -30,7 +31,11 @@ final class WriterRecord {
    * @param values those of its {@link SaveCounters}
    */
   record Entry(
-      long clusterId, StoreEpoch epoch, String writerName, long acceptedNumber, long[] values) {}
+      long clusterId, StoreEpoch epoch, String writerName, long acceptedNumber, long[] values) {
+    boolean isOf(EpochTable.Reading reading, StoreMembership membership) {
+      return clusterId == membership.clusterId() && epoch.storeId() == reading.storeId();
+    }
+  }
 
   private static final Codec<Entry> CODEC = Codecs.forType(Entry.class);
 

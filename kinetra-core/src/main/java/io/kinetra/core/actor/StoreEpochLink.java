@@ -4,6 +4,7 @@ import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.model.ControlCommand;
 import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,7 @@ public final class StoreEpochLink {
   private volatile @Nullable Consumer<ControlCommand> proposer;
 
   private volatile @Nullable String recordFileName;
+  private volatile List<String> formerRecordFileNames = List.of();
 
   public StoreEpochLink(Guard guard) {
     this.guard = guard;
@@ -112,6 +114,15 @@ public final class StoreEpochLink {
   /** Names the file in which the guard keeps what this member's next process must know. */
   public void setRecordFileName(String fileName) {
     recordFileName = fileName;
+  }
+
+  /** Names the same files of an earlier process's cores that this one lacks. */
+  public void setFormerRecordFileNames(List<String> fileNames) {
+    formerRecordFileNames = fileNames;
+  }
+
+  public List<String> getFormerRecordFileNames() {
+    return formerRecordFileNames;
   }
 
   public @Nullable String findRecordFileName() {
