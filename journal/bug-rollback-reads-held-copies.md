@@ -22,4 +22,20 @@ To hide the copies of a node without a lease: they may be the newest states that
 
 **Wrong guess.** A restart during an outage starts no final state, because it waits for the store's epoch. The test of a started copy needs a store that answers and refuses saves.
 
-**Unchanged.** A node that stops without a lease gives 0.4.0 its copies, as 0.4.0 itself does, and there they can still pass a host's state.
+## After a stop without a lease
+
+A node without a lease still gave 0.4.0 its copies, as 0.4.0 itself does.
+
+**How it showed,** on real processes. The oldest of three nodes is cut off while another confirms a change, and then all lose their leases, stop, and start with 0.4.0.
+`onStateLoss` got the lagging copy for 29 of 30 actors, although the host's file had the change. With the files of 0.4.0 itself it was 30 of 30.
+
+**Wrong guess.** Four earlier runs with a lagging holder lost no change. In them the host was the oldest node, whose claims seem to come first.
+
+**Fix.** The copies of a host that drains are supplementary too, since it writes its own states. A host that does not drain in its view writes the next token where 0.4.0 reads it, so that its state outranks the copies.
+No successor has that token, because any began in a later view. This release subtracts the offset again.
+
+**Rejected.** To raise every host's token: the source of a move can have a successor with the next one, and a draining host's would tie with its heirs' reservations. To lower the copies' tokens: 0.4.0 then prefers an older row.
+
+**Tests.** `RetainedStateTest.hidesTheCopiesOfStoppedHostsFromRelease040AfterTheirQuorumHasEnded` and `DataDirectoryTest.ranksAHostsStateAboveItsCopiesOnlyForRelease040`.
+
+**What remains with 0.4.0.** It reports these states as lost, since it has no proof from files. A lagging copy can still come first if the host has crashed, if its holder has missed the start of its drain, if the actor had ended, or after a second stop.

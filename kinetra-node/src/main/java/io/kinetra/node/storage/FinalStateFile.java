@@ -4,6 +4,7 @@ import io.kinetra.config.PrivateFiles;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.ledger.CopyHeader;
@@ -385,7 +386,8 @@ final class FinalStateFile {
     ReplicaRecord record = remnant.record();
     entry.writeByte(state.isSupplementary() ? SUPPLEMENTARY_FORMAT : FORMAT);
     remnant.key().write(entry.writeLong(state.clusterId()));
-    entry.writeVarLong(record.token()).writeVarLong(record.sequence());
+    int tokenOffset = mustOutrankCopies(state) ? 1 : 0;
+    entry.writeVarLong(record.token() + tokenOffset).writeVarLong(record.sequence());
     entry.writeBoolean(state.isProven()).writeBytes(record.state());
     LastWrite last = remnant.lastWrite();
     state.store().write(entry.writeBytes(record.metadata()));
@@ -394,7 +396,23 @@ final class FinalStateFile {
       entry.writeInt(last.claimId()).writeVarLong(last.writeNumber()).writeBytes(last.wakeUp());
     }
     entry.writeSignedVarLong(remnant.otherHeirSlot()).writeSignedVarLong(remnant.hostSlot());
-    entry.writeVarLong(state.proofIndex());
+    entry.writeVarLong(state.proofIndex()).writeByte(tokenOffset);
+  }
+
+  /**
+   * Release 0.4.0 ranks final states by token alone, and the holders of a host that no view has as
+   * draining give it their copies. No successor has the next token: the host still had the name, so
+   * any successor began in a later view.
+   */
+  private static boolean mustOutrankCopies(FinalState state) {
+    FinalView last = state.view();
+    if (last == null || state.remnant().source() != Source.HOST || !state.hasState()) {
+      return false;
+    }
+    int slot = last.view().findSlot(last.address());
+    return last.view().getWireVersion() < WireVersions.V7
+        && slot >= 0
+        && !last.view().isDraining(slot);
   }
 
   private static <T> Optional<T> tryDecode(
@@ -437,7 +455,8 @@ final class FinalStateFile {
     int otherHeirSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
     int hostSlot = hasMore ? (int) entry.readSignedVarLong() : Remnant.NO_SLOT;
     int proofIndex = hasMore ? entry.readVarInt() : 0;
-    ReplicaRecord record = new ReplicaRecord(token, sequence, metadata, state);
+    int tokenOffset = hasMore ? entry.readUnsignedByte() : 0;
+    ReplicaRecord record = new ReplicaRecord(token - tokenOffset, sequence, metadata, state);
     return new FinalState(
         clusterId,
         store,

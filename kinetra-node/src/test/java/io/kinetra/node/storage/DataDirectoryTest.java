@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.control.recovery.StoredState;
 import io.kinetra.core.data.ledger.CopyHeader;
 import io.kinetra.core.data.ledger.FinalState;
@@ -12,6 +13,7 @@ import io.kinetra.core.data.ledger.LastStore;
 import io.kinetra.core.data.ledger.PendingProof;
 import io.kinetra.core.data.ledger.Remnant;
 import io.kinetra.core.data.replica.ReplicaRecord;
+import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.PauseSetting;
 import io.kinetra.core.model.StoreEpoch;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DataDirectoryTest {
   @TempDir Path path;
@@ -216,6 +220,27 @@ class DataDirectoryTest {
       formats.add((int) content.get(offset + 8));
     }
     return formats;
+  }
+
+  /** Release 0.4.0 starts the final state with the highest token. */
+  @ParameterizedTest(name = "source={0} isDraining={1}")
+  @CsvSource({"HOST,false,3", "HOST,true,2", "KEEPER,false,2", "PROVEN,false,2"})
+  void ranksAHostsStateAboveItsCopiesOnlyForRelease040(
+      Remnant.Source source, boolean isDraining, long expectedToken) throws IOException {
+    NodeAddress address = NodeAddress.parse("127.0.0.1:1");
+    View view = new View(1, 0, 1, List.of(new Member(0, address, 1, 0, isDraining)));
+    FinalState state = createFinalState("c0", source).withView(new FinalView(view, address));
+    try (DataDirectory directory = new DataDirectory(path)) {
+      writeFinalStates(directory, List.of(state));
+
+      // The length, the checksum, the format and the cluster id precede the key.
+      WireReader reader = new WireReader().wrap(Files.readAllBytes(path.resolve("final_states")));
+      reader.readRawBytes(2 * Integer.BYTES + 1 + Long.BYTES);
+      ActorKey.read(reader);
+      assertThat(reader.readVarLong()).isEqualTo(expectedToken);
+      assertThat(directory.readFinalStates(List.of()).get(0).remnant().record().token())
+          .isEqualTo(2);
+    }
   }
 
   /** Release 0.4.0 reads the entries before the first one whose format is not 1. */
