@@ -200,7 +200,7 @@ public final class ActorRuntime extends DataComponent {
   private void connectCopies(Copies copies) {
     copies.sender.enable(
         catalog.listReplicatedKindNames(),
-        () -> replicas.areRowsComplete() && inheritances.moved.isEmpty());
+        () -> replicas.areRowsComplete() && inheritances.moved.allowsWithdrawal());
     copies.table.setListener(inheritances::addFrozenCopies);
   }
 

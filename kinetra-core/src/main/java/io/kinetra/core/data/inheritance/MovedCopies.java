@@ -85,6 +85,16 @@ public final class MovedCopies extends DataComponent {
     return copiesByName.isEmpty();
   }
 
+  /**
+   * Returns whether the pair may be withdrawn. One that has lost a holder may never confirm a
+   * discard record, and none of its heirs continues from a copy.
+   */
+  public boolean allowsWithdrawal() {
+    return isEmpty()
+        || (!owner.replicas.copies.canBeInherited()
+            && copiesByName.values().stream().allMatch(copy -> copy.isReleased));
+  }
+
   /** Notes that the member in {@code slot} may start the successor of {@code key}. */
   public void handleOffer(ActorKey key, int slot) {
     MovedCopy copy = isEmpty() ? null : copiesByName.get(key);
