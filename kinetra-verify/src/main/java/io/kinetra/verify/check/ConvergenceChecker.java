@@ -149,8 +149,16 @@ final class ConvergenceChecker {
 
   private long getRelapseNanos(Situation situation) {
     return isSimulated && !hasSameMembers && situation.timeoutProbability() == 0
-        ? 0
+        ? getDepartureNanos(situation.core())
         : RELAPSE_NANOS;
+  }
+
+  /** A leaving process ends once it has the view without it, so one sample can fall in between. */
+  private long getDepartureNanos(BitSet core) {
+    int[] generations = views.getLatestGenerations();
+    return core.stream().anyMatch(node -> processes.isLeaving(node) && generations[node] == 0)
+        ? SAMPLE_PERIOD_NANOS
+        : 0;
   }
 
   private @Nullable String findDisagreement(long nowNanos, BitSet core) {

@@ -159,6 +159,10 @@ public final class ProcessTable {
     leaving.set(node, isLeaving);
   }
 
+  public boolean isLeaving(int node) {
+    return leaving.get(node);
+  }
+
   /** Returns whether the process has joined, and is not leaving. */
   public boolean isStaying(int node) {
     return generations[node] != 0 && !leaving.get(node);

@@ -33,6 +33,24 @@ class ConvergenceCheckerTest {
   }
 
   @Test
+  void allowsALeavingNodeOneSampleBetweenItsRemovalAndItsEnd() {
+    assertThat(violatesP5(/* isLeaving= */ true, 41.001)).isFalse();
+    assertThat(violatesP5(/* isLeaving= */ true, 41.051)).isTrue();
+    assertThat(violatesP5(/* isLeaving= */ false, 41.001)).isTrue();
+  }
+
+  private static boolean violatesP5(boolean isLeaving, double endSeconds) {
+    ScriptedHistory removal = new ScriptedHistory();
+    if (isLeaving) {
+      removal.atNode(
+          40, 4, trace -> trace.onDrainStart(ScriptedHistory.toNanos(40), /* isForced= */ true));
+    }
+    removal.evictLastNode(40.999).process(endSeconds, 4, ProcessEvent.STOP);
+    return removal.check(45).violations().stream()
+        .anyMatch(violation -> violation.invariant().equals("P5"));
+  }
+
+  @Test
   void rejectsANodeThatNeverRejoins() {
     history
         .partition(10, 20, 4)
