@@ -363,6 +363,13 @@ final class PostgresDialect implements SqlDialect {
   }
 
   @Override
+  public <T> List<T> queryDurably(
+      Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return execute(connection, DURABLE_SETTINGS_SQL, sql, reader, parameters);
+  }
+
+  @Override
   public void executeDurably(Connection connection, String sql, Object... parameters)
       throws SQLException {
     var unused = execute(connection, DURABLE_SETTINGS_SQL, sql, row -> true, parameters);

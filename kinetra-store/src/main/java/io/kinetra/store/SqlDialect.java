@@ -136,6 +136,13 @@ interface SqlDialect {
   <T> List<T> query(Connection connection, String sql, RowReader<T> reader, Object... parameters)
       throws SQLException;
 
+  /** Like {@link #query}, but what it changes is durable when it returns. */
+  default <T> List<T> queryDurably(
+      Connection connection, String sql, RowReader<T> reader, Object... parameters)
+      throws SQLException {
+    return query(connection, sql, reader, parameters);
+  }
+
   /** Returns the first column of the first row, or 0 if there is none. */
   default long queryNumber(Connection connection, String sql, Object... parameters)
       throws SQLException {

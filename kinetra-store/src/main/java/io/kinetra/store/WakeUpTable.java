@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The statements of {@link CheckpointStore#takeWakeUps}. None waits for a lock, and none needs a
- * durable commit: a change that is lost only makes a wake-up be taken again.
+ * The statements of {@link CheckpointStore#takeWakeUps}. None waits for a lock, and only the one
+ * that no later poll repeats needs a durable commit: any other change that is lost is made again.
  */
 final class WakeUpTable {
   private static final String PENDING_SQL = "wake_millis < " + WakeUp.NEVER;
@@ -194,7 +194,7 @@ final class WakeUpTable {
             + " RETURNING name";
     for (byte[] firstName = {}; ; ) {
       List<byte[]> page =
-          dialect.query(
+          dialect.queryDurably(
               connection, sql, row -> row.getBytes(1), poll.kind(), poll.host(), firstName);
       if (page.size() < MAX_UPDATED_COUNT) {
         break;

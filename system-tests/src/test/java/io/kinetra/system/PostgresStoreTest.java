@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.kinetra.api.PartialBatchException;
+import io.kinetra.node.process.JvmLauncher;
 import io.kinetra.store.CheckpointStore.Poll;
 import io.kinetra.store.CheckpointStore.WakeUp;
 import io.kinetra.store.CheckpointStore.Write;
@@ -291,6 +292,28 @@ class PostgresStoreTest {
             .containsExactlyInAnyOrder("free", "locked");
       }
     }
+  }
+
+  /** The paused WAL writer stands for a crash within its delay. */
+  @Test
+  void keepsTheWakeUpsOfTheFirstPollOfAHostThroughACrash() throws Exception {
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(postgres.getUrl())) {
+      WakeUp wakeUp = new WakeUp(WakeUp.NEVER, 300_000, "host");
+      store.save(new Write(new Writer("test", "a", 1), 1, new byte[1], wakeUp));
+      long pid =
+          postgres.queryNumber("SELECT pid FROM pg_stat_activity WHERE backend_type = 'walwriter'");
+      JvmLauncher.sendSignal(pid, "STOP");
+      try {
+        assertThat(store.takeWakeUps(new Poll("test", 1_000, "host", true, List.of())))
+            .containsExactly("a");
+      } finally {
+        postgres.crash();
+      }
+    }
+    postgres.start();
+
+    assertThat(postgres.queryNumber("SELECT wake_millis FROM kinetra_wake_up_v1"))
+        .isLessThan(300_000);
   }
 
   @Test
