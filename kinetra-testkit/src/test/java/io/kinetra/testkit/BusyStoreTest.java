@@ -166,6 +166,43 @@ class BusyStoreTest {
     assertThat(actors.deadLetters).isEmpty();
   }
 
+  /** The store finishes 500 starts a second, and one-way messages demand 1,000. */
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void startsActorsForRequestsAndRemindersDuringAFloodOfOneWayMessages(boolean isReplicated) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    startCluster(1_000);
+    List<String> remindedNames = new ArrayList<>();
+    actors.reminderScript = context -> remindedNames.add(context.getSelf().getName());
+    actors.ask(
+        "reminded",
+        context -> {
+          context.setReminder("due", context.getWallTime().plusSeconds(20));
+          context.stop();
+        });
+    long message = actors.createMessage(CREDIT);
+    List<Outcome<Long>> outcomes = new ArrayList<>();
+    for (int round = 0; round < 300; round++) {
+      String name = "asked" + round;
+      List<Outcome<Long>> counted = round < 150 ? new ArrayList<>() : outcomes;
+      actors.cluster.execute(
+          0,
+          system -> {
+            for (int index = 0; index < 100; index++) {
+              system.tell(actors.kind.getRef("a" + nextIndex++), message);
+            }
+            system.ask(actors.kind.getRef(name), message, counted::add);
+          });
+      actors.cluster.runFor(Duration.ofMillis(100));
+    }
+    assertThat(remindedNames).containsExactly("reminded");
+    actors.runSeconds(3);
+    assertThat(outcomes.stream().filter(Outcome.Ok.class::isInstance).count()).isEqualTo(150);
+    actors.cluster.runUntil(
+        "all starts", Duration.ofMinutes(2), () -> startedNames.size() == 30_301);
+    assertThat(actors.deadLetters).isEmpty();
+  }
+
   @Test
   void savesAnAwaitedChangeAheadOfTheRowsOfATakeover() {
     actors.definition = actors.definition.withReplication();

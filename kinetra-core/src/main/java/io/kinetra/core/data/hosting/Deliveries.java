@@ -407,8 +407,11 @@ public final class Deliveries extends DataComponent {
   /** Rejects a start while the store is saturated. Nobody would repeat a one-way message. */
   private boolean tryRejectForStore(Delivery message) {
     Envelope envelope = message.envelope;
-    Outcome<?> refusal =
-        envelope.type() == DataMessageType.TELL ? null : startLimiter.admitStart(envelope.key());
+    if (envelope.type() == DataMessageType.TELL) {
+      startLimiter.addOneWayStart(envelope.key());
+      return false;
+    }
+    Outcome<?> refusal = startLimiter.admitStart(envelope.key());
     if (refusal != null) {
       responder.reject(message.callerSlot, envelope, refusal);
     }

@@ -48,7 +48,10 @@ final class EffectQueue {
   final int maxRunningCount;
   final ObjectLinkedOpenHashSet<Invocation> waiting = new ObjectLinkedOpenHashSet<>(0);
 
-  /** Writes of starts, and those that no output awaits. One batch of them runs at a time. */
+  /**
+   * Deferred restores, writes of starts, and those that no output awaits. One batch of them runs at
+   * a time.
+   */
   final ObjectLinkedOpenHashSet<Invocation> background = new ObjectLinkedOpenHashSet<>(0);
 
   /** Actors' calls that have left {@link #waiting} while the lease was lapsed. */
@@ -108,11 +111,6 @@ final class EffectQueue {
     return cause.startsWith(OutOfMemoryError.class.getName())
         ? callCount / BATCH_GROWTH_FACTOR
         : Math.max(maxBatchCount, (long) BATCH_GROWTH_FACTOR * callCount);
-  }
-
-  /** Returns the calls from which the next batch is taken, which may be none. */
-  ObjectLinkedOpenHashSet<Invocation> selectCalls() {
-    return background.isEmpty() || isBackgroundRunning ? waiting : background;
   }
 
   int getMaxBatchCount(boolean isBackground) {

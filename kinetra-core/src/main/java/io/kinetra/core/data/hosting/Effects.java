@@ -126,8 +126,8 @@ public final class Effects extends DataComponent {
 
     private void enqueue() {
       if (isFirstRestore()) {
-        startingActor = findRestoredActor();
-        startLimiter.addRestore(call);
+        startingActor = Objects.requireNonNull(findRestoredActor());
+        isBackground = !startLimiter.tryAddRestore(startingActor, call);
       } else if ((isStoreWrite(call) || call.isCallOf(ReplicaEffects.WRITE_ROW))
           && (call.rowOwner == null ? call.caller : call.rowOwner) instanceof HostedActor actor) {
         startingActor = startLimiter.tryAddWrite(actor, call) ? actor : null;
@@ -234,7 +234,7 @@ public final class Effects extends DataComponent {
     this.isHeapLow = isHeapLow;
     if (isAwaitingHeapCheck) {
       isAwaitingHeapCheck = false;
-      queues.values().stream().filter(queue -> queue.isRestore).forEach(this::startWaiting);
+      startRestores();
     }
   }
 
@@ -336,6 +336,13 @@ public final class Effects extends DataComponent {
         && queue.byteCount < maxBytes / divisor;
   }
 
+  private boolean isBackground(EffectQueue queue, Call<?> call) {
+    return call.isBackground
+        || (queue.isRestore
+            && (call.rowOwner == null ? call.caller : call.rowOwner) instanceof HostedActor actor
+            && startLimiter.tryRenewDeferral(actor));
+  }
+
   /** Starts or queues {@code call}. */
   void start(Call<?> call) {
     EffectQueue queue = queues.get(call.getEffect().name());
@@ -344,7 +351,7 @@ public final class Effects extends DataComponent {
     } else if (isClosed && !queue.name.startsWith(Call.STORE_EFFECT_PREFIX)) {
       call.finish(new Outcome.Refused<>(Refusal.UNAVAILABLE, "the node is leaving"));
     } else if ((!hasCapacity(queue, 1) && !isFinalCallOfDrain(call))
-        || (call.isBackground && queue.background.size() >= maxWaitingCount)) {
+        || (queue.background.size() >= maxWaitingCount && isBackground(queue, call))) {
       queue.failedCount++;
       reportIfFinal(call);
       call.finish(queue.createRefusal("has too many unfinished calls", time.getNowNanos()));
@@ -444,6 +451,9 @@ public final class Effects extends DataComponent {
     }
     startWaiting(queue);
     finalWrites.startWaiting();
+    if (startLimiter.hasDeferredCalls()) {
+      startRestores();
+    }
   }
 
   /** Starts the calls that have waited for the lease. */
@@ -496,19 +506,40 @@ public final class Effects extends DataComponent {
     return !queue.isOwn || queue.hasSparePermit;
   }
 
+  /** Returns the calls from which the next batch is taken, which may be none. */
+  private ObjectLinkedOpenHashSet<Invocation> selectCalls(EffectQueue queue) {
+    return queue.background.isEmpty()
+            || queue.isBackgroundRunning
+            || getMaxBatchCount(queue, /* isBackground= */ true) == 0
+        ? queue.waiting
+        : queue.background;
+  }
+
+  private int getMaxBatchCount(EffectQueue queue, boolean isBackground) {
+    int count = queue.getMaxBatchCount(isBackground);
+    return isBackground && queue.isRestore
+        ? Math.min(count, startLimiter.getDeferredAllowance())
+        : count;
+  }
+
+  private void startRestores() {
+    queues.values().stream().filter(queue -> queue.isRestore).forEach(this::startWaiting);
+  }
+
   private void startWaiting(EffectQueue queue) {
     // A call whose deadline has come is about to be refused, which is better than an unknown
     // outcome.
     while (queue.runningCount < queue.maxRunningCount
-        && !queue.selectCalls().isEmpty()
-        && queue.selectCalls().first().deadlineNanos > time.getNowNanos()
+        && !selectCalls(queue).isEmpty()
+        && selectCalls(queue).first().deadlineNanos > time.getNowNanos()
         && !(queue.isRestore && isAwaitingHeapCheck)
         && (queue.pacer == null || queue.pacer.tryStartBatch())
         && tryAcquirePermit(queue)) {
       List<Invocation> batch = new ArrayList<>(1);
       List<byte[]> inputs = new ArrayList<>(1);
-      ObjectLinkedOpenHashSet<Invocation> calls = queue.selectCalls();
+      ObjectLinkedOpenHashSet<Invocation> calls = selectCalls(queue);
       boolean isBackground = calls.first().isBackground;
+      int maxCount = getMaxBatchCount(queue, isBackground);
       long byteCount = 0;
       do {
         Invocation invocation = calls.removeFirst();
@@ -518,13 +549,14 @@ public final class Effects extends DataComponent {
           refuseAsLate(invocation);
         } else if (!tryWithhold(invocation)) {
           invocation.startNanos = time.getNowNanos();
+          startLimiter.startDeferredCall(invocation.call);
           byteCount += invocation.size;
           batch.add(invocation);
           inputs.add(invocation.call.takePayload());
         }
       } while (queue.isBatched
           && !calls.isEmpty()
-          && batch.size() < queue.getMaxBatchCount(isBackground)
+          && batch.size() < maxCount
           && byteCount < EffectQueue.MAX_BATCH_BYTES);
       if (batch.isEmpty()) {
         continue;

@@ -10,6 +10,8 @@ import io.kinetra.core.data.DataContext;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * <p>That count also falls because of the limit itself, if waits for batches and connections make
  * each start outlast the window. So the limit is at least what the store has lately shown that it
  * can finish without any load: one such batch for each latency of the window.
+ *
+ * <p>A one-way message is never refused. While starts wait for the store, its start is deferred
+ * instead: its restore waits until fewer than half of the limit are unfinished, so that it starves
+ * no other start.
  */
 final class StartLimiter extends DataComponent {
   /** Half of the time for which a request waits for a restore. */
@@ -44,6 +50,9 @@ final class StartLimiter extends DataComponent {
   /** How long after its restore the first write of an actor belongs to its start. */
   private static final long FIRST_WRITE_NANOS = 2_000_000_000;
 
+  /** Exceeds the timeout of a call to the store, and the pause before its repetition. */
+  private static final long DEFERRAL_NANOS = 30_000_000_000L;
+
   private static final Outcome.Refused<?> BUSY =
       new Outcome.Refused<>(Refusal.OVERLOADED, Call.STORE_BUSY_CAUSE);
 
@@ -53,6 +62,9 @@ final class StartLimiter extends DataComponent {
       new Object2LongLinkedOpenHashMap<>(0);
   private final Object2LongLinkedOpenHashMap<HostedActor> writeDeadlinesByActor =
       new Object2LongLinkedOpenHashMap<>(0);
+  private final Object2LongLinkedOpenHashMap<ActorKey> deferralEndsByName =
+      new Object2LongLinkedOpenHashMap<>(0);
+  private final Set<Call<?>> deferredCalls = new ObjectOpenHashSet<>(0);
   private final BatchMeter restores = new BatchMeter();
   private final BatchMeter writes = new BatchMeter();
   private long saturationEndNanos = Long.MIN_VALUE;
@@ -60,6 +72,7 @@ final class StartLimiter extends DataComponent {
   private boolean isExpiryScheduled;
   private int restoredCount;
   private int previousRestoredCount;
+  private int startedDeferredCount;
 
   /** The starts of this window whose actors have not called the store yet. */
   private int admittedCount;
@@ -85,16 +98,67 @@ final class StartLimiter extends DataComponent {
     advanceWindow();
     int count = startNanosByCall.size();
     boolean isSaturated =
-        nowNanos < saturationEndNanos
-            || (count > saturationCount
-                && nowNanos - startNanosByCall.getLong(startNanosByCall.firstKey())
-                    > computeWindowNanos());
+        nowNanos < saturationEndNanos || (count > saturationCount && hasOverdueCall());
     if (isSaturated && count + admittedCount >= computeLimit(nowNanos)) {
       saturationEndNanos = nowNanos + SATURATION_NANOS;
       return refusal;
     }
     admittedCount++;
+    deferralEndsByName.removeLong(key);
     return null;
+  }
+
+  /** Admits or defers the start of {@code key} for a one-way message. */
+  void addOneWayStart(ActorKey key) {
+    if (!durableKindIds.contains(key.getKindId())) {
+      return;
+    }
+    advanceWindow();
+    if (hasDeferredCalls()
+        || startNanosByCall.size() + admittedCount >= saturationCount
+        || (hasManyStarts() && hasOverdueCall())) {
+      renewDeferral(key);
+    } else {
+      admittedCount++;
+    }
+  }
+
+  private boolean hasOverdueCall() {
+    long startNanos = startNanosByCall.getLong(startNanosByCall.firstKey());
+    return time.getNowNanos() - startNanos > computeWindowNanos();
+  }
+
+  private void renewDeferral(ActorKey key) {
+    deferralEndsByName.putAndMoveToLast(key, time.getNowNanos() + DEFERRAL_NANOS);
+    scheduleExpiry();
+  }
+
+  /** Returns whether the start of {@code actor} is deferred, as it then is for its next call. */
+  boolean tryRenewDeferral(HostedActor actor) {
+    boolean isDeferred = deferralEndsByName.containsKey(actor.getKey());
+    if (isDeferred) {
+      renewDeferral(actor.getKey());
+    }
+    return isDeferred;
+  }
+
+  boolean hasDeferredCalls() {
+    return !deferredCalls.isEmpty();
+  }
+
+  /** Returns how many deferred restores may start now. Each window has some, whatever the load. */
+  int getDeferredAllowance() {
+    advanceWindow();
+    long count = computeLimit(time.getNowNanos()) / 2 - startNanosByCall.size();
+    return (int) Math.max(0, Math.max(count, MIN_LIMIT - startedDeferredCount));
+  }
+
+  /** Counts a deferred restore from now on. */
+  void startDeferredCall(Call<?> call) {
+    if (deferredCalls.remove(call)) {
+      startedDeferredCount++;
+      startNanosByCall.put(call, time.getNowNanos());
+    }
   }
 
   private long computeLimit(long nowNanos) {
@@ -113,9 +177,15 @@ final class StartLimiter extends DataComponent {
     return startNanosByCall.size() >= EffectQueue.MIN_BULK_BATCH_COUNT;
   }
 
-  void addRestore(Call<?> call) {
+  /** Returns false if {@code call} must wait for {@link #getDeferredAllowance}. */
+  boolean tryAddRestore(HostedActor actor, Call<?> call) {
+    if (tryRenewDeferral(actor)) {
+      deferredCalls.add(call);
+      return false;
+    }
     admittedCount = Math.max(0, admittedCount - 1);
     startNanosByCall.put(call, time.getNowNanos());
+    return true;
   }
 
   /** Counts {@code call} and returns true if this write belongs to the start of {@code actor}. */
@@ -128,14 +198,18 @@ final class StartLimiter extends DataComponent {
     return isStart;
   }
 
-  /** Takes the outcome of a call that {@link #addRestore} or {@link #tryAddWrite} has counted. */
+  /**
+   * Takes the outcome of a call that {@link #tryAddRestore} or {@link #tryAddWrite} has counted.
+   */
   void handleOutcome(HostedActor actor, Call<?> call, boolean isRestore, Outcome<?> outcome) {
     startNanosByCall.removeLong(call);
+    deferredCalls.remove(call);
     boolean isOk = outcome instanceof Outcome.Ok;
     if (isOk) {
       refusal = BUSY;
       advanceWindow();
       restoredCount += isRestore ? 1 : 0;
+      deferralEndsByName.removeLong(actor.getKey());
     } else if (outcome instanceof Outcome.Unknown<?> unknown) {
       refusal =
           unknown.cause().equals(Call.STORE_BUSY_CAUSE)
@@ -167,6 +241,7 @@ final class StartLimiter extends DataComponent {
       previousRestoredCount = isAdjacent ? restoredCount : 0;
       restoredCount = 0;
       admittedCount = 0;
+      startedDeferredCount = 0;
       windowEndNanos = (isAdjacent ? windowEndNanos : nowNanos) + windowNanos;
     }
   }
@@ -178,14 +253,19 @@ final class StartLimiter extends DataComponent {
     }
   }
 
+  private void removeExpiredEntries(Object2LongLinkedOpenHashMap<?> deadlines) {
+    while (!deadlines.isEmpty() && deadlines.getLong(deadlines.firstKey()) <= time.getNowNanos()) {
+      deadlines.removeFirstLong();
+    }
+  }
+
   private void removeExpiredActors() {
     isExpiryScheduled = false;
-    while (!writeDeadlinesByActor.isEmpty()
-        && writeDeadlinesByActor.getLong(writeDeadlinesByActor.firstKey()) <= time.getNowNanos()) {
-      writeDeadlinesByActor.removeFirstLong();
-    }
-    if (writeDeadlinesByActor.isEmpty()) {
+    removeExpiredEntries(writeDeadlinesByActor);
+    removeExpiredEntries(deferralEndsByName);
+    if (writeDeadlinesByActor.isEmpty() && deferralEndsByName.isEmpty()) {
       writeDeadlinesByActor.trim();
+      deferralEndsByName.trim();
     } else {
       scheduleExpiry();
     }
