@@ -26,6 +26,9 @@ final class StandbyStore {
   /** The name after whose next save the standby begins to lag, or null. */
   String lastReplicatedName;
 
+  /** The kind whose saves fail while its loads succeed, or null. */
+  String unsavedKind;
+
   private boolean isAccepted;
   InMemoryCheckpointStore primary = new InMemoryCheckpointStore();
   private final InMemoryCheckpointStore standby = new InMemoryCheckpointStore();
@@ -46,6 +49,9 @@ final class StandbyStore {
 
       @Override
       public boolean save(Write write) throws IOException {
+        if (write.writer().kind().equals(unsavedKind)) {
+          throw new IOException("the save fails");
+        }
         boolean isSaved = apply(write.writer().kind(), rows -> rows.save(write));
         isStandbyLagging |= write.writer().name().equals(lastReplicatedName);
         return isSaved;

@@ -33,18 +33,28 @@ final class FinalStateCollector {
       int selfSlot,
       boolean isLeased,
       StoreEpochLink.@Nullable Guard guard,
-      AcceptanceTracker acceptances) {
+      AcceptanceTracker acceptances,
+      boolean hasStartedAfterAcceptance) {
     this.clusterId = clusterId;
     this.lastView = lastView;
     this.selfSlot = selfSlot;
     this.isLeased = isLeased;
-    store = guard == null ? LastStore.NONE : describeStore(guard, acceptances);
+    store =
+        guard == null
+            ? LastStore.NONE
+            : describeStore(guard, acceptances, hasStartedAfterAcceptance);
   }
 
-  private LastStore describeStore(StoreEpochLink.Guard guard, AcceptanceTracker acceptances) {
+  /** After an acceptance, as before it, a complete row may be older than a state. */
+  private LastStore describeStore(
+      StoreEpochLink.Guard guard,
+      AcceptanceTracker acceptances,
+      boolean hasStartedAfterAcceptance) {
     return new LastStore(
         Math.max(lastView.getStoreEpoch().number(), acceptances.getReadAcceptedNumber()),
-        guard.findRefusal() != null);
+        guard.findRefusal() != null
+            || acceptances.hasSeenAcceptance()
+            || hasStartedAfterAcceptance);
   }
 
   /** Adds a record that no activation has. Release 0.4.0 wrote those only without a lease. */

@@ -245,7 +245,8 @@ public final class Inheritances extends DataComponent {
             selfSlot,
             cluster.isLeased(),
             actorHost.findStoreGuard(),
-            replicas.acceptances);
+            replicas.acceptances,
+            retained.hasStartedAfterAcceptance);
     replicas
         .streamRemnants()
         .forEach(remnant -> collector.addState(remnant, retained.isSupplementary(remnant)));

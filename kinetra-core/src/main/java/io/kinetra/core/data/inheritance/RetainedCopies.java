@@ -83,6 +83,9 @@ final class RetainedCopies extends DataComponent {
   /** Of each {@link FinalState#isSupplementary} state that has started without a proof. */
   private final Map<ActorKey, Long> supplementaryTokens = new LinkedHashMap<>(0);
 
+  /** Whether a state has started whose row an acceptance before this process may have replaced. */
+  boolean hasStartedAfterAcceptance;
+
   private int firstViewNumber;
   private int undecidedCount;
   private int retryAllowance;
@@ -454,6 +457,7 @@ final class RetainedCopies extends DataComponent {
     if (copy.finalState != null) {
       removeEndedFinalStateActors();
       finalStateActors.add(actor);
+      hasStartedAfterAcceptance |= copy.age != Origin.Age.CURRENT;
     }
     if (copy.isWriteOnly) {
       writers.add(actor);

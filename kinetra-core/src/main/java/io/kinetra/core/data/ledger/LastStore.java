@@ -9,7 +9,8 @@ import io.kinetra.core.model.DecidedEpochs;
  * What a process knew of its store when it stopped.
  *
  * @param epochNumber that of the store's epoch, or 0 if it is unknown, as to release 0.4.0
- * @param isRefused whether the process refused the database that it had read last
+ * @param isRefused whether the process refused the database that it had read last, or may have had
+ *     states from before its acceptance
  */
 public record LastStore(long epochNumber, boolean isRefused) {
   public static final LastStore NONE = new LastStore(0, false);

@@ -6,6 +6,7 @@ import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.core.data.replica.ReplicaRecord;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class OriginCheck {
 
   private long priorToken = UNKNOWN_TOKEN;
   private boolean hasReadToken;
+  private boolean hasReadRow;
 
   OriginCheck(AcceptanceTracker acceptances, RowClient row, Origin origin, long ownToken) {
     this.acceptances = acceptances;
@@ -40,9 +42,14 @@ final class OriginCheck {
   }
 
   /**
-   * Returns false if the load may start. Otherwise {@code callback} follows a read of the claim.
+   * Returns false if the load may start. Otherwise {@code callback} follows a read, with any loss
+   * that this has found.
    */
-  boolean tryReadBeforeLoad(Runnable callback) {
+  boolean tryReadBeforeLoad(ActorKey key, Consumer<@Nullable Remnant> callback) {
+    return tryReadToken(() -> callback.accept(null)) || tryFindLoss(key, callback);
+  }
+
+  private boolean tryReadToken(Runnable callback) {
     if (hasReadToken || !(mayFollowAcceptance() || acceptances.areSavesInDoubt())) {
       return false;
     }
@@ -56,12 +63,39 @@ final class OriginCheck {
   }
 
   /**
+   * A claim would hide from any other process that the row is older than the copy, so such a row is
+   * first read under a token that is older too, and {@code callback} gets the result of {@link
+   * #findLoss}. The write of that loss then claims the row.
+   */
+  private boolean tryFindLoss(ActorKey key, Consumer<@Nullable Remnant> callback) {
+    boolean isWrittenBeforeLoad = origin.evidence() == Evidence.FINAL && origin.lastWrite() != null;
+    if (hasReadRow
+        || !isRowOlder()
+        || !mayFollowAcceptance()
+        || origin.age() == Origin.Age.SUPERSEDED
+        || isWrittenBeforeLoad) {
+      return false;
+    }
+    row.readRow(
+        originToken - 1,
+        loaded -> {
+          hasReadRow = true;
+          callback.accept(loaded.isOwner() ? findLoss(key, loaded.row()) : null);
+        });
+    return true;
+  }
+
+  private boolean isRowOlder() {
+    return priorToken != UNKNOWN_TOKEN && priorToken < originToken;
+  }
+
+  /**
    * Returns what the row must be opened with if {@code stored} is complete, but may lack confirmed
    * changes of the origin, and otherwise null.
    */
   @Nullable Remnant findLoss(ActorKey key, Row stored) {
     ReplicaRecord copy = origin.record();
-    boolean isRowOlder = priorToken != UNKNOWN_TOKEN && priorToken < originToken;
+    boolean isRowOlder = isRowOlder();
     boolean hasRowGoneBack =
         origin.age() == Origin.Age.SUPERSEDED
             || acceptances.getReadAcceptedNumber() > startEpochNumber

@@ -263,9 +263,18 @@ final class Replica implements RowClient.Listener {
     if (isEnded && origin == null && decision == null) {
       close();
     } else if (!row.isBusy()
-        && (originCheck == null || !originCheck.tryReadBeforeLoad(this::advance))) {
+        && (originCheck == null || !originCheck.tryReadBeforeLoad(key, this::handleOriginCheck))) {
       row.loadRow(origin, wakeUps, this::handleLoaded);
     }
+  }
+
+  private void handleOriginCheck(@Nullable Remnant loss) {
+    if (loss != null && phase == Phase.LOADING) {
+      unsavedRemnant = loss;
+      state = loss.record().state();
+      setPhase(Phase.LOST);
+    }
+    advance();
   }
 
   private void handleLoaded(LoadedRow loaded) {
@@ -281,9 +290,8 @@ final class Replica implements RowClient.Listener {
       unsavedRemnant = findRemnant();
       setPhase(Phase.FENCED);
     } else if (loss != null) {
-      unsavedRemnant = loss;
-      state = loss.record().state();
-      setPhase(Phase.LOST);
+      handleOriginCheck(loss);
+      return;
     } else if (!stored.isOpen()) {
       mark = Mark.COMPLETE;
       storedSequence = 1;
@@ -315,7 +323,9 @@ final class Replica implements RowClient.Listener {
   }
 
   private void advanceLoss() {
-    releaseOrigin();
+    if (originCheck == null) { // Until then, only the copies tell of the loss.
+      releaseOrigin();
+    }
     Verdict verdict = isFinished ? Verdict.FINISHED : Verdict.LOST;
     answerRestore(decision == null ? verdict : Verdict.ACCEPTED);
     if (unsavedRemnant == null) {
@@ -330,6 +340,7 @@ final class Replica implements RowClient.Listener {
           written -> {
             if (written.isOwner()) {
               unsavedRemnant = null;
+              originCheck = null;
             } else if (phase == Phase.LOST) {
               setPhase(Phase.FENCED);
             }
@@ -420,16 +431,8 @@ final class Replica implements RowClient.Listener {
         || (copies.isStoreRequired(key.getKindId()) && !isProbingStore());
   }
 
-  /**
-   * While a whole pair is being withdrawn, its copies confirm until the store has answered a write.
-   * Completing the row in an outage would stop the actor for all of it.
-   */
   private boolean isProbingStore() {
-    int number = copies.getWithdrawalNumber();
-    return number != 0
-        && number != probedWithdrawalNumber
-        && mark == Mark.OPEN
-        && !copies.getUnhostedKinds().contains(key.getKindId());
+    return mark == Mark.OPEN && copies.needsStoreProbe(key.getKindId(), probedWithdrawalNumber);
   }
 
   private boolean needsCompleteRowItself() {

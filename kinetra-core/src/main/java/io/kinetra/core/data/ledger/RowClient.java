@@ -99,6 +99,14 @@ final class RowClient {
         loaded -> callback.accept(loaded.isOwner() ? 0 : loaded.claimToken()));
   }
 
+  /** Reads the row, and claims it only with {@code token}, which is below this activation's. */
+  void readRow(long token, Consumer<LoadedRow> callback) {
+    startEffect(
+        ReplicaEffects.LOAD_ROW,
+        new RowClaim(claim.kind(), claim.name(), token, claim.claimId()),
+        callback);
+  }
+
   Remnant.LastWrite createLastWrite(byte[] wakeUp) {
     return new Remnant.LastWrite(claim.claimId(), writeCount + 1, wakeUp);
   }

@@ -115,6 +115,15 @@ public final class CopySender extends DataComponent {
     return changer == null ? 0 : changer.getWithdrawalNumber();
   }
 
+  /**
+   * While a whole pair is being withdrawn, its copies confirm until the store has answered a write.
+   * Completing the row in an outage would stop the actor for all of it.
+   */
+  public boolean needsStoreProbe(int kindId, int probedWithdrawalNumber) {
+    int number = getWithdrawalNumber();
+    return number != 0 && number != probedWithdrawalNumber && !getUnhostedKinds().contains(kindId);
+  }
+
   /** Returns whether the store need not be asked yet, because the first pair is on its way. */
   public boolean isAwaitingFirstPair() {
     return changer != null && changer.isAwaitingFirstPair();
