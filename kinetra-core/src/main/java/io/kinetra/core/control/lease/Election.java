@@ -160,8 +160,8 @@ final class Election {
     }
     IntSet deadSlots = sender.getDeadSlots();
     // A member that follows another candidate counts the former leader instead, and so lets it
-    // finish.
-    boolean skipsEnded = endedMembers.contains(leaderSlot);
+    // finish. A former issuer follows itself once its leader has ended.
+    boolean skipsEnded = endedMembers.contains(leaderSlot) || leaderSlot == sender.selfSlot;
     int count = 0;
     for (int slot : rankedSlots.subList(0, selfRank)) {
       boolean isOut = deadSlots.contains(slot) || (skipsEnded && endedMembers.contains(slot));
