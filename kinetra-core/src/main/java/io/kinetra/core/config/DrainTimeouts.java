@@ -28,7 +28,12 @@ public record DrainTimeouts(long totalNanos) {
     return getScaleNanos() / 4;
   }
 
-  /** Returns how long it is busy before its final attempt. */
+  /** Returns the time into a forced drain from which actors without copies move first. */
+  public long getReplicaYieldNanos() {
+    return totalNanos / 4;
+  }
+
+  /** Returns how long an actor is busy before its final attempt. */
   public long getFinalDelayNanos() {
     return totalNanos / 2;
   }

@@ -1,6 +1,7 @@
 package io.kinetra.core.data.migration;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.config.DrainTimeouts;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
@@ -14,6 +15,7 @@ import io.kinetra.core.model.Core;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.Ranking;
 import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,6 +67,7 @@ public final class Drain extends DataComponent {
     final Iterator<? extends MovableActor> actors;
     final List<RemainingActor> remainingActors = new ArrayList<>(0);
     int immovableCount;
+    int deferredCount;
 
     /** The actors whose grace period lasts, and the end of the longest. */
     int waitingCount;
@@ -87,6 +90,10 @@ public final class Drain extends DataComponent {
   private final StayingPeers peers;
   private final DrainAttempts attempts;
   private final ArrayDeque<Candidate> candidates = new ArrayDeque<>(0);
+
+  /** The replicated actors that have yielded their turn, oldest first. */
+  private final Object2ObjectLinkedOpenHashMap<ActorKey, Candidate> deferredCandidates =
+      new Object2ObjectLinkedOpenHashMap<>(0);
 
   private final List<BooleanSupplier> leaveConditions = new ArrayList<>();
   private DrainState state = DrainState.IDLE;
@@ -261,6 +268,7 @@ public final class Drain extends DataComponent {
     state = next;
     stateNanos = time.getNowNanos();
     candidates.clear();
+    deferredCandidates.clear();
     havePeersStopped = false;
     lastBarrier = null;
     boolean visitsActors =
@@ -314,14 +322,20 @@ public final class Drain extends DataComponent {
       pass = new Pass(registrar.listAll().iterator());
     }
     int visitCount = 0;
-    while (outbound.getPendingCount() - outbound.getBusyCount() < MAX_PENDING_COUNT
+    boolean areReplicasYielding = areReplicasYielding();
+    while (countWindowMoves() < (areReplicasYielding ? 2 : 1) * MAX_PENDING_COUNT
         && visitCount < MAX_VISIT_COUNT
         && (!candidates.isEmpty() || pass.actors.hasNext())) {
       if (candidates.isEmpty()) {
         visitCount += planBatch();
+      } else if (areReplicasYielding && host.hasReplica(candidates.element().actor())) {
+        deferredCandidates.put(candidates.element().actor().getKey(), candidates.remove());
       } else {
-        attempts.startIfDue(candidates.remove());
+        attempts.startIfDue(candidates.remove(), /* hasPriority= */ areReplicasYielding);
       }
+    }
+    while (!deferredCandidates.isEmpty() && countWindowMoves() < MAX_PENDING_COUNT) {
+      attempts.startIfDue(deferredCandidates.removeFirst(), /* hasPriority= */ false);
     }
     if (!isForced
         && !pass.actors.hasNext()
@@ -329,6 +343,20 @@ public final class Drain extends DataComponent {
         && outbound.getPendingCount() == 0) {
       cancel("actors cannot move");
     }
+  }
+
+  private int countWindowMoves() {
+    return outbound.getPendingCount() - outbound.getBusyCount();
+  }
+
+  /**
+   * Returns whether this drain may reach its timeout, which replicated states survive and others do
+   * not. The others then have a window of their own. Before that, groups move together.
+   */
+  private boolean areReplicasYielding() {
+    return isForced
+        && time.getNowNanos() - timeoutStartNanos >= timeouts.getReplicaYieldNanos()
+        && !hosts.isEveryMemberDraining();
   }
 
   /**
@@ -342,6 +370,8 @@ public final class Drain extends DataComponent {
       MovableActor actor = pass.actors.next();
       if (attempts.isImmovable(actor.getKey())) {
         pass.immovableCount++;
+      } else if (deferredCandidates.containsKey(actor.getKey())) {
+        pass.deferredCount++;
       } else if (actor.isRunning() && !actor.isInTransit()) {
         batch.add(actor);
       } else if (!hosts.isEveryMemberDraining()) {
@@ -366,7 +396,7 @@ public final class Drain extends DataComponent {
   }
 
   private void completePass() {
-    long idleCount = pass.waitingCount + (long) pass.immovableCount;
+    long idleCount = pass.waitingCount + (long) pass.immovableCount + pass.deferredCount;
     nextPassNanos =
         time.getNowNanos()
             + Math.min(

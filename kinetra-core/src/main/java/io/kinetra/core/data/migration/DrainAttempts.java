@@ -93,7 +93,7 @@ final class DrainAttempts extends DataComponent {
     return history == null ? "its move was not complete" : history.obstacle;
   }
 
-  void startIfDue(Drain.Candidate candidate) {
+  void startIfDue(Drain.Candidate candidate, boolean hasPriority) {
     MovableActor actor = candidate.actor();
     History history =
         Objects.requireNonNullElseGet(historiesByName.get(actor.getKey()), History::new);
@@ -112,6 +112,7 @@ final class DrainAttempts extends DataComponent {
         new OutboundMigration(
             actor, MoveCause.DRAIN, createRequest(actor.getKey(), history, isLastOffer));
     migration.isLastOffer = isLastOffer;
+    migration.hasPriority = hasPriority;
     migration.rejectionReason = history.rejectionReason;
     migration.listener = result -> handleResult(candidate, history, migration, result);
     outbound.startMove(

@@ -23,10 +23,18 @@ final class MovePacer {
   private static final int MAX_ESTIMATED_BYTES = 4 << 20;
 
   /**
-   * A replicated successor serves only after its first copy. Two copies of this many bytes take a
-   * sixth of a second at 100 Mbit/s.
+   * A replicated successor serves only after its first copy, so only this many bytes may queue for
+   * that. Their two copies take {@link #UNCOPIED_QUEUE_NANOS} at 100 Mbit/s.
    */
-  private static final int MAX_UNCOPIED_BYTES = 1 << 20;
+  private static final long UNCOPIED_QUEUE_BYTES = 1 << 20;
+
+  private static final long UNCOPIED_QUEUE_NANOS = 167_000_000;
+
+  /** A state that meets no queue is uncopied during its offer, its claim and its first copy. */
+  private static final int UNCOPIED_ROUND_TRIP_COUNT = 3;
+
+  /** A link carries at most 1 MiB in a round trip, so more states would only queue. */
+  private static final long MAX_UNCOPIED_BYTES = (1 + UNCOPIED_ROUND_TRIP_COUNT) << 20;
 
   /** An actor that has not stopped after this time is busy, and its state is not counted. */
   static final long IDLE_STOP_NANOS = 20_000_000;
@@ -50,6 +58,9 @@ final class MovePacer {
 
   private final Int2LongOpenHashMap offeredBytesBySlot = new Int2LongOpenHashMap(0);
 
+  /** By target, the shortest round trip of the present moves. */
+  private final Int2LongOpenHashMap baseRoundTripNanosBySlot = new Int2LongOpenHashMap(0);
+
   private int drainingNeighborCount;
   private long effectWaitNanos;
   private long effectCheckNanos;
@@ -57,6 +68,9 @@ final class MovePacer {
 
   /** A decaying maximum of the latest states' lengths, which are known only after a stop. */
   private int estimatedLength = MAX_ESTIMATED_BYTES;
+
+  /** The same for replicated states alone, which may follow many small ones of other actors. */
+  private int estimatedReplicaLength;
 
   MovePacer(LinkLayer links) {
     this.links = links;
@@ -67,7 +81,11 @@ final class MovePacer {
   }
 
   /** Notes the answer to a request to stop; {@code stateLength} is 0 without a state. */
-  void addSample(int stateLength) {
+  void addSample(OutboundMigration migration, int stateLength) {
+    if (migration.isReplicated) {
+      estimatedReplicaLength =
+          Math.max(stateLength, estimatedReplicaLength - estimatedReplicaLength / 4);
+    }
     estimatedLength = Math.max(stateLength, estimatedLength - estimatedLength / 4);
   }
 
@@ -81,7 +99,7 @@ final class MovePacer {
     for (OutboundMigration migration : active) {
       if (migration.phase == Phase.STOPPING) {
         stoppingCount++;
-        waitingBytesBySlot.addTo(migration.targetSlot, estimatedLength);
+        waitingBytesBySlot.addTo(migration.targetSlot, estimateLength(migration));
       } else if (migration.phase != Phase.ORPHANED
           && migration.state != null
           && !migration.isSendingParts) {
@@ -127,14 +145,35 @@ final class MovePacer {
    */
   boolean hasRoom(int slot, long uncopiedBytes) {
     long queuedBytes = Math.min(offeredBytesBySlot.get(slot), links.getQueuedBytes(slot));
-    return uncopiedBytes < MAX_UNCOPIED_BYTES
+    return (uncopiedBytes < UNCOPIED_QUEUE_BYTES || uncopiedBytes < computeUncopiedLimit(slot))
         && waitingBytesBySlot.get(slot) + queuedBytes
             < (long) WINDOW_COUNT * links.getWindowBytes(slot);
   }
 
-  void addStop(int targetSlot) {
+  private long computeUncopiedLimit(int slot) {
+    long transitNanos = UNCOPIED_ROUND_TRIP_COUNT * baseRoundTripNanosBySlot.get(slot);
+    return Math.min(
+        MAX_UNCOPIED_BYTES,
+        UNCOPIED_QUEUE_BYTES + UNCOPIED_QUEUE_BYTES * transitNanos / UNCOPIED_QUEUE_NANOS);
+  }
+
+  void addStop(OutboundMigration migration) {
     pacedNanos += getIntervalNanos();
-    waitingBytesBySlot.addTo(targetSlot, estimatedLength);
+    waitingBytesBySlot.addTo(migration.targetSlot, estimateLength(migration));
+  }
+
+  /** Notes the time in which the member in {@code slot} has answered a move's preparation. */
+  void addRoundTrip(int slot, long nanos) {
+    baseRoundTripNanosBySlot.mergeLong(slot, nanos, Math::min);
+  }
+
+  private int estimateLength(OutboundMigration migration) {
+    return Math.max(estimatedLength, migration.isReplicated ? estimatedReplicaLength : 0);
+  }
+
+  /** Runs before the first of a series of moves, because the paths may have changed. */
+  void forgetRoundTrips() {
+    baseRoundTripNanosBySlot.clear();
   }
 
   private long getIntervalNanos() {

@@ -132,6 +132,12 @@ final class OutboundMigration {
   /** Whether {@link StateSender} is occupied with the state. */
   boolean isSendingParts;
 
+  /** Whether it precedes the prepared moves, because its actor's state has no copies. */
+  boolean hasPriority;
+
+  /** Whether the actor had a replica when its move was prepared. */
+  boolean isReplicated;
+
   /** The view in which the state was sent to {@link #targetSlot}. */
   int offerViewNumber;
 

@@ -75,6 +75,9 @@ public final class OutboundMigrations extends DataComponent {
   private final TimerGroups preparationTimers = new TimerGroups(time);
   private boolean hasDueStop;
 
+  /** Many moves that wait for their links are not visited in every turn of the loop. */
+  private long nextScanNanos = Long.MIN_VALUE;
+
   public OutboundMigrations(
       DataContext context,
       ActorHost host,
@@ -190,6 +193,9 @@ public final class OutboundMigrations extends DataComponent {
     if (actor.migration != null) {
       throw new IllegalStateException("actor=" + actor + " is already in transit");
     }
+    if (pending.getCount() == 0) {
+      pacer.forgetRoundTrips();
+    }
     pending.add(migration, targetSlot);
     migration.rejectingSlots.addAll(
         pending.failedSlotsByName.getOrDefault(actor.getKey(), IntSet.of()));
@@ -215,6 +221,7 @@ public final class OutboundMigrations extends DataComponent {
           targetSlot,
           () -> {
             cluster.getRoundTrips().addSample(targetSlot, startNanos);
+            pacer.addRoundTrip(targetSlot, time.getNowNanos() - startNanos);
             completePreparation(migration);
           });
     }
@@ -235,7 +242,8 @@ public final class OutboundMigrations extends DataComponent {
   private void addPrepared(OutboundMigration migration) {
     if (migration.phase == Phase.PREPARING) {
       migration.timer.cancel();
-      if (migration.isFinal()) {
+      migration.isReplicated = host.hasReplica(migration.actor);
+      if (migration.isFinal() || migration.hasPriority) {
         prepared.addFirst(migration);
       } else {
         prepared.add(migration);
@@ -292,7 +300,7 @@ public final class OutboundMigrations extends DataComponent {
         actor.migration == null ? addStop(actor, primary, result -> {}) : actor.migration;
     migration.handOver.cancel();
     if (migration.phase == Phase.STOPPING) {
-      pacer.addSample(state == null ? 0 : state.length);
+      pacer.addSample(migration, state == null ? 0 : state.length);
     } else {
       buffers.startBuffering(migration);
     }
@@ -370,7 +378,7 @@ public final class OutboundMigrations extends DataComponent {
   public void handleDecline(MovableActor actor, MoveResult result, String reason) {
     OutboundMigration migration = actor.migration;
     if (migration != null && migration.phase == Phase.STOPPING) {
-      pacer.addSample(0);
+      pacer.addSample(migration, 0);
       migration.declineReason = reason;
       pending.finish(migration, result);
       inbound.deliverAll(actor, migration.messages);
@@ -420,7 +428,7 @@ public final class OutboundMigrations extends DataComponent {
         cluster.isDraining()
             && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit =
-        host.isAwaitingStoreEpoch() ? 0 : pacer.computeStopLimit(time.getNowNanos(), active);
+        host.isAwaitingStoreEpoch() || time.getNowNanos() < nextScanNanos ? 0 : pacer.computeStopLimit(time.getNowNanos(), active);
     for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); ) {
       hasDueStop = stopCount == MAX_STOP_COUNT_PER_POLL;
       if (hasDueStop || (mustAwaitEffects && !prepared.element().isForced())) {
@@ -434,9 +442,12 @@ public final class OutboundMigrations extends DataComponent {
         skipped.push(migration);
       } else {
         stopCount++;
-        pacer.addStop(migration.targetSlot);
+        pacer.addStop(migration);
         requestStop(migration);
       }
+    }
+    if (skipped.size() > MAX_STOP_COUNT_PER_POLL && !hasDueStop) {
+      nextScanNanos = time.getNowNanos() + MovePacer.POLL_INTERVAL_NANOS;
     }
     while (!skipped.isEmpty()) {
       prepared.addFirst(skipped.pop());
@@ -449,7 +460,7 @@ public final class OutboundMigrations extends DataComponent {
         && migration.targetSlot >= 0
         && !pacer.hasRoom(
             migration.targetSlot,
-            host.hasReplica(migration.actor) ? host.getUncopiedOfferBytes(migration.targetSlot) : 0)
+            migration.isReplicated ? host.getUncopiedOfferBytes(migration.targetSlot) : 0)
         && !cluster.isUnresponsive(migration.targetSlot);
   }
 

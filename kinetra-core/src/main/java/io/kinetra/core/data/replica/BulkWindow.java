@@ -26,6 +26,9 @@ final class BulkWindow {
   /** Half of the delay at which requests are refused. */
   private static final long MAX_QUEUE_NANOS = 25_000_000;
 
+  /** From this round trip on, a period has at most ten samples. */
+  private static final long LONG_PATH_NANOS = 25_000_000;
+
   /** One late ack, as after a pause, must not close the window. */
   private static final double MIN_FACTOR = 0.8;
 
@@ -36,6 +39,8 @@ final class BulkWindow {
   /** It rises to {@link #getRoundBytes} with the acks, because a jump would send a burst. */
   private long limitBytes = MIN_WINDOW_BYTES;
 
+  private long linkWindowBytes;
+  private long linkRoundTripNanos;
   private long baseNanos;
   private long probeNanos;
 
@@ -67,6 +72,11 @@ final class BulkWindow {
     }
   }
 
+  void setLinkState(long newWindowBytes, long roundTripNanos) {
+    linkWindowBytes = newWindowBytes;
+    linkRoundTripNanos = roundTripNanos;
+  }
+
   /** Handles the ack for the oldest piece; the window may then grow to {@code maxWindowBytes}. */
   void handleAck(int length, long sentNanos, long nowNanos, long maxWindowBytes) {
     inFlightBytes -= length;
@@ -76,23 +86,42 @@ final class BulkWindow {
       return;
     }
     long delayNanos = Math.max(1, nowNanos - sentNanos);
-    long period = Math.floorDiv(nowNanos, PROBE_PERIOD_NANOS);
     if (isProbing) {
       // A single late ack, as after a garbage collection, raises nothing.
-      baseNanos = baseNanos == 0 ? delayNanos : (baseNanos + Math.min(delayNanos, probeNanos)) / 2;
+      long sampleNanos = baseNanos == 0 ? delayNanos : Math.min(delayNanos, probeNanos);
+      boolean isNewPath = baseNanos == 0 || sampleNanos > 2 * baseNanos + LONG_PATH_NANOS;
+      baseNanos = isNewPath ? sampleNanos : (baseNanos + sampleNanos) / 2;
       probeNanos = delayNanos;
-      probedPeriod = period;
+      probedPeriod = computePeriod(nowNanos);
       isProbing = false;
     } else {
       baseNanos = hasShrunk ? baseNanos : Math.min(baseNanos, delayNanos);
-      long targetNanos =
-          baseNanos
-              + Math.max(MIN_QUEUE_NANOS, Math.min(MAX_QUEUE_NANOS, baseNanos / QUEUE_DIVISOR));
-      double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, (double) targetNanos / delayNanos));
-      windowBytes =
-          Math.max(MIN_WINDOW_BYTES, Math.min(maxWindowBytes, (long) (windowBytes * factor)));
+      long queueNanos =
+          Math.max(MIN_QUEUE_NANOS, Math.min(MAX_QUEUE_NANOS, baseNanos / QUEUE_DIVISOR));
+      double factor =
+          Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, (double) (baseNanos + queueNanos) / delayNanos));
+      long nextBytes = Math.max((long) (windowBytes * factor), computeLinkFillingBytes(queueNanos));
+      windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(maxWindowBytes, nextBytes));
       hasShrunk |= factor < 1;
-      isProbing = period != probedPeriod;
+      isProbing = computePeriod(nowNanos) != probedPeriod;
     }
+  }
+
+  /**
+   * On a long path, a piece that waits for the link's window or a retransmission is a whole round
+   * trip late. So while the link itself measures no queue, this window keeps that of the link full,
+   * which grows only then.
+   */
+  private long computeLinkFillingBytes(long queueNanos) {
+    return baseNanos >= LONG_PATH_NANOS && linkRoundTripNanos < baseNanos + queueNanos / 2
+        ? Math.min((long) (windowBytes * MAX_FACTOR), linkWindowBytes + linkWindowBytes / 4)
+        : 0;
+  }
+
+  /** Returns the start of the present period, whose length doubles with the round trip. */
+  private long computePeriod(long nowNanos) {
+    long periodNanos =
+        PROBE_PERIOD_NANOS * Long.highestOneBit(Math.max(1, baseNanos / LONG_PATH_NANOS));
+    return nowNanos - Math.floorMod(nowNanos, periodNanos);
   }
 }

@@ -231,12 +231,13 @@ final class CopyStream extends DataComponent {
     if (piece.isWrite()) {
       inFlightWriteBytes -= piece.length();
     } else {
-      long linkBytes = (long) MAX_LINK_WINDOW_COUNT * links.getWindowBytes(holder.slot());
+      long linkBytes = links.getWindowBytes(holder.slot());
+      bulkWindow.setLinkState(linkBytes, links.getPathRoundTripNanos(holder.slot()));
       bulkWindow.handleAck(
           piece.length(),
           piece.sentNanos(),
           waitStartNanos,
-          Math.min(maxBulkWindowBytes, linkBytes));
+          Math.min(maxBulkWindowBytes, MAX_LINK_WINDOW_COUNT * linkBytes));
     }
     ackedSentNanos = piece.sentNanos();
     delays.addAck(waitStartNanos, piece.sentNanos());
