@@ -95,7 +95,7 @@ class NodeImpairmentTest {
   }
 
   @ParameterizedTest(name = "nodeCount={0}")
-  @ValueSource(ints = {4, 6})
+  @ValueSource(ints = {4, 6, 7})
   void givesNoShardsToHalfOfTheNodesWithBlockedDataPorts(int nodeCount) {
     evictsOnlyTheMachineWithABlockedDataPort(nodeCount, nodeCount / 2, true);
   }

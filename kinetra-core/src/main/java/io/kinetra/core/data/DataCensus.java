@@ -4,12 +4,14 @@ import io.kinetra.core.model.ControlCommand.ReportDataPaths;
 import io.kinetra.core.model.DataReach;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 
 /**
  * Counts the voters that answer on the data port, until they are a quorum or a clear majority of a
- * sample. A voter that is not tested counts as having answered.
+ * sample. The voters on this machine that are not tested are no part of the sample, and are probed
+ * only if the quorum depends on them.
  */
 final class DataCensus {
   /** A sample passes once its answers outnumber the missing ones by this many. */
@@ -74,7 +76,27 @@ final class DataCensus {
       return true;
     }
     return Quorums.isQuorum(
-        cluster.getView(), slot -> hasAnswered(slot) || !testedPeers.test(slot));
+        cluster.getView(), slot -> hasAnswered(slot) || slot == cluster.getSelfSlot());
+  }
+
+  /** Records an answer of a voter that is not tested, and returns whether it is its first. */
+  boolean recordLocalAnswer(int slot) {
+    boolean isNew = !hasAnswered(slot);
+    answeredSlots.set(slot);
+    return isNew;
+  }
+
+  /** Returns the untested voters without an answer, if theirs would complete a quorum. */
+  IntList listAwaitedLocalSlots() {
+    View view = cluster.getView();
+    return Quorums.isQuorum(view, slot -> hasAnswered(slot) || !testedPeers.test(slot))
+        ? view.listSlots(
+            slot ->
+                view.isVoter(slot)
+                    && slot != cluster.getSelfSlot()
+                    && !testedPeers.test(slot)
+                    && !hasAnswered(slot))
+        : IntList.of();
   }
 
   /** Ends a round that has not passed, and returns what the answers show. */

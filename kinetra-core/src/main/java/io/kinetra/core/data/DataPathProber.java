@@ -34,6 +34,9 @@ public final class DataPathProber extends DataComponent {
   private long nextSampleNanos;
   private boolean isMachineQuorum;
   private boolean hasFailed;
+
+  /** Whether the present round has done so. */
+  private boolean hasProbedLocalVoters;
   private long drawCount;
 
   public DataPathProber(DataContext context) {
@@ -45,7 +48,7 @@ public final class DataPathProber extends DataComponent {
     return hasFailed;
   }
 
-  /** The nodes of one machine need no port to reach each other, unless they are a quorum. */
+  /** The nodes of one machine say nothing about a firewall around it, unless they are a quorum. */
   private boolean isTestedPeer(int slot) {
     ClusterState state = cluster.getState();
     return slot != state.selfSlot()
@@ -84,8 +87,12 @@ public final class DataPathProber extends DataComponent {
   /** Records that {@code slot} has acknowledged data or confirmed a probe. */
   public void recordAnswer(int slot) {
     if (census != null) {
-      if (isTestedPeer(slot) && census.recordAnswer(slot) && census.hasPassed()) {
+      boolean isNew =
+          isTestedPeer(slot) ? census.recordAnswer(slot) : census.recordLocalAnswer(slot);
+      if (isNew && census.hasPassed()) {
         finishCensus();
+      } else if (isNew && !hasProbedLocalVoters) {
+        probeLocalVoters(census);
       }
     } else if (!unansweredSlots.isEmpty()
         && unansweredSlots.rem(slot)
@@ -139,7 +146,15 @@ public final class DataPathProber extends DataComponent {
     if (cluster.getView().isOccupied(current.getReachedSlot())) {
       links.sendProbe(current.getReachedSlot());
     }
+    probeLocalVoters(current);
     deadlineNanos = time.getNowNanos() + ReportDataPaths.ROUND_NANOS;
+  }
+
+  /** Without shared memory, a firewall's rule for a port blocks them too. */
+  private void probeLocalVoters(DataCensus current) {
+    IntList slots = current.listAwaitedLocalSlots();
+    hasProbedLocalVoters = !slots.isEmpty();
+    slots.forEach((int slot) -> links.sendProbe(slot));
   }
 
   private int drawPeer() {
