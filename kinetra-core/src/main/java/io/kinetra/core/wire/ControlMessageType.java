@@ -50,6 +50,7 @@ public enum ControlMessageType {
   EVIDENCE(87, LeaseMessages.Evidence.class),
   NOTICE_REQUEST(88, JoinMessages.NoticeRequest.class),
   EXIT_NOTICE(89, ExitNotice.class),
+  LOOPS_STALLED(96, LeaseMessages.LoopsStalled.class),
   CONTRACT_REQUEST(100, ContractMessages.ContractRequest.class),
   CONTRACT_PAGE(101, ContractMessages.ContractPage.class),
   IN_EPOCH(108, RecoveryMessages.InEpoch.class),

@@ -18,7 +18,7 @@ public final class LeaseMessages {
   private LeaseMessages() {}
 
   /** A message that can travel through a relay. */
-  public sealed interface Relayable extends ViewMessage permits Renewal, RenewalAck, Poll {}
+  public sealed interface Relayable extends ViewMessage permits Renewal, RenewalAck, Poll, LoopsStalled {}
 
   static Relayable readRelayable(WireReader reader) {
     ControlMessageType type = ControlMessageType.read(reader);
@@ -70,6 +70,13 @@ public final class LeaseMessages {
       @Encoded(VIEW_NUMBER) int settledViewNumber,
       @Since(WireVersions.V6) IntList fullSlots)
       implements Relayable {}
+
+  /**
+   * Follows the ack of a renewal whose data port reaches no quorum, if the data loops of no quorum
+   * run. That test then says nothing about the port.
+   */
+  @Since(WireVersions.V7)
+  public record LoopsStalled(ViewRef view) implements Relayable {}
 
   /**
    * Asks for a renewal at once. {@code issuerNanos} numbers the poll, and the renewal echoes it.

@@ -65,7 +65,7 @@ class ControlMessageTest {
             listDetectorMessages(),
             listLeaseAndConsensusMessages(),
             listJoinMessages(),
-            List.of(createSurvivorSeal()))
+            List.of(createSurvivorSeal(), new Golden(new LeaseMessages.LoopsStalled(VIEW), "e0 VIEW")))
         .flatMap(List::stream)
         .toList();
   }

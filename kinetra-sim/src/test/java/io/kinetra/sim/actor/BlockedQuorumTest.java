@@ -8,8 +8,12 @@ import io.kinetra.api.ActorRef;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
+import io.kinetra.core.event.EventSink;
+import io.kinetra.core.event.Impairment;
 import io.kinetra.sim.SimulatedCluster;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,13 +24,20 @@ class BlockedQuorumTest {
 
   private final ActorKind<Long, Long> kind =
       ActorKind.of("worker", Codecs.LONG, Codecs.LONG, () -> this::handleMessage);
+  private final List<Impairment> impairments = new ArrayList<>();
+  private final EventSink impairmentSink =
+      new EventSink() {
+        @Override
+        public void onImpairment(long nowNanos, Impairment impairment) {
+          impairments.add(impairment);
+        }
+      };
   private SimulatedCluster cluster;
 
   private void handleMessage(ActorContext<Long, Long> context, Long nanos, Reply<Long> reply) {
     cluster.getProcess(cluster.findNode(context.getNodeAddress())).spendCpu(nanos);
   }
 
-  /** With two nodes on each machine, a blocked node's neighbour counts it as having answered. */
   @ParameterizedTest(name = "nodeCount={0} machineCount={1} blockedNodes={2}")
   @CsvSource({
     "2, 2, 0",
@@ -46,6 +57,7 @@ class BlockedQuorumTest {
             .setConfig("actor.handler_timeout", "20s")
             .setConfig("cluster.stuck_timeout", "20s")
             .addApplication(builder -> builder.addKind(kind))
+            .addEventSink(node -> impairmentSink)
             .start();
     cluster.runFor(Duration.ofSeconds(15));
     for (String text : blockedNodes.split(" ")) {
@@ -62,6 +74,8 @@ class BlockedQuorumTest {
     cluster.runFor(Duration.ofSeconds(20));
 
     assertThat(cluster.finish().membership().evictionCount()).isZero();
+    // With this verdict, a node is not ready.
+    assertThat(impairments).doesNotContain(Impairment.DATA_PATHS);
     cluster.close();
   }
 }

@@ -1,11 +1,13 @@
 package io.kinetra.core.control.lease;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.Broadcast;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.Durations;
 import io.kinetra.core.event.Impairment;
 import io.kinetra.core.model.Quorums;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.LeaseMessages.LoopsStalled;
 import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.Renewal;
 import io.kinetra.core.wire.LeaseMessages.RenewalAck;
@@ -175,6 +177,10 @@ final class Issuer {
             isExcluded(selfSlot) ? 0 : contactCount,
             settlement.getSettledViewNumber(slot),
             comparison.getFullSlots()));
+    if (sender.getView().getWireVersion() >= WireVersions.V7
+        && comparison.isExcusedByStalledLoops(renewal.report())) {
+      sender.send(slot, relaySlot, new LoopsStalled(sender.getView().getRef()));
+    }
   }
 
   /** Counts this member's own report, which is all that a quorum of one needs. */
@@ -182,6 +188,9 @@ final class Issuer {
     isOwnVouchFrozen = report.hasAccepted();
     isLeaving = report.intent() == Report.Intent.LEAVE;
     recordImpairment(nowNanos, selfSlot, report);
+    if (comparison.isExcusedByStalledLoops(report)) {
+      lease.recordStalledLoops(nowNanos);
+    }
     settlement.recordCompletion(selfSlot, report.completion());
   }
 

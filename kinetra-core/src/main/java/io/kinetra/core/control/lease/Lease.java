@@ -18,6 +18,7 @@ public final class Lease {
   private long startNanos = Durations.DISTANT_PAST;
   private long expiryNanos;
   private long quorumNanos = Durations.DISTANT_PAST;
+  private long stalledLoopsNanos = Durations.DISTANT_PAST;
   private int contactCount;
   private int viewNumber;
   private int settledViewNumber;
@@ -73,6 +74,15 @@ public final class Lease {
     if (slots.size() != fullSlots.size() || !fullSlots.containsAll(slots)) {
       fullSlots = new IntOpenHashSet(slots);
     }
+  }
+
+  /** Returns whether an issuer has lately excused this member's failed test of its data port. */
+  public boolean hasStalledPeers(long nowNanos) {
+    return nowNanos - stalledLoopsNanos < 3 * config.getRenewNanos();
+  }
+
+  void recordStalledLoops(long nowNanos) {
+    stalledLoopsNanos = nowNanos;
   }
 
   long getStartNanos() {

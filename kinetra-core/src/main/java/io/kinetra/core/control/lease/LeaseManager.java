@@ -6,6 +6,7 @@ import io.kinetra.core.control.Durations;
 import io.kinetra.core.model.View;
 import io.kinetra.core.model.ViewHistory;
 import io.kinetra.core.wire.LeaseMessages.Evidence;
+import io.kinetra.core.wire.LeaseMessages.LoopsStalled;
 import io.kinetra.core.wire.LeaseMessages.Poll;
 import io.kinetra.core.wire.LeaseMessages.PollRequest;
 import io.kinetra.core.wire.LeaseMessages.Relayable;
@@ -371,6 +372,8 @@ public final class LeaseManager {
       renewer.handleAck(nowNanos, slot, relaySlot, ack, report);
       recordIssuerContact(nowNanos, slot);
       shareEvidence(nowNanos, slot, ack.issuerNanos());
+    } else if (message instanceof LoopsStalled) {
+      lease.recordStalledLoops(nowNanos);
     } else if (message instanceof Renewal renewal
         && sender.isVoter()
         && history.contains(renewal.view())) {

@@ -75,9 +75,15 @@ final class MemberComparison {
     // Each member repeats its report twice in that time.
     return !hasRelay
             && nowNanos - betterReportNanos < 2 * config.getRenewNanos()
-            && Quorums.isQuorum(view, voter -> !unknownSlots.get(voter))
+            && !isExcusedByStalledLoops(report)
         ? Impairment.DATA_PATHS
         : Impairment.NONE;
+  }
+
+  /** Returns whether {@code report} has a failed test that too few data loops could answer. */
+  boolean isExcusedByStalledLoops(Report report) {
+    return report.evidence().dataReach().isFailing()
+        && !Quorums.isQuorum(view, voter -> !unknownSlots.get(voter));
   }
 
   /** Returns the members that can start no actor, in ascending order. */

@@ -311,6 +311,7 @@ final class Lifecycle implements RecoveryHost {
   }
 
   void poll(long nowNanos) {
+    readiness.observations.setPeersStalled(session != null && session.hasStalledPeers(nowNanos));
     readiness.poll(nowNanos, session != null && session.hasQuorumReport(nowNanos));
     if (mayExit() && getPhase() == NodePhase.STUCK) {
       deactivate(nowNanos);

@@ -117,6 +117,10 @@ final class MemberSession {
     return lease.hasFreshQuorum(nowNanos);
   }
 
+  boolean hasStalledPeers(long nowNanos) {
+    return lease.hasStalledPeers(nowNanos);
+  }
+
   boolean hasLostQuorum(long nowNanos) {
     return lease.hasLostQuorum(nowNanos);
   }

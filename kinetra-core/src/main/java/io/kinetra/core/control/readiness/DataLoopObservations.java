@@ -27,6 +27,7 @@ public final class DataLoopObservations {
 
   private long progressNanos = Durations.DISTANT_PAST;
   private boolean isFull;
+  private boolean arePeersStalled;
 
   DataLoopObservations(ControlConfig config) {
     this.config = config;
@@ -46,6 +47,11 @@ public final class DataLoopObservations {
     isFull = newIsFull;
   }
 
+  /** Sets whether the leader finds that too few data loops run to answer this member's probes. */
+  public void setPeersStalled(boolean areStalled) {
+    arePeersStalled = areStalled;
+  }
+
   void recordProgress(long nowNanos) {
     progressNanos = nowNanos;
   }
@@ -61,14 +67,24 @@ public final class DataLoopObservations {
   }
 
   boolean isDataPortFailing() {
-    // A handler may block a data loop for longer than a short cluster.max_pause.
-    long extraNanos = config.getTimeouts().getSlowEvictionNanos() - config.evictionTimeoutNanos();
-    return dataPaths.reach().isFailing() && failureNanos >= MIN_FAILURE_NANOS + extraNanos;
+    return dataPaths.reach().isFailing() && failureNanos >= getReportDelayNanos();
   }
 
-  /** Returns whether no member answers, and the test has failed for over {@code minNanos}. */
-  boolean isDataPortSilent(long minNanos) {
-    return dataPaths.reach() == DataReach.NONE && failureNanos > minNanos;
+  /** A handler may block a data loop for longer than a short {@code cluster.max_pause}. */
+  private long getReportDelayNanos() {
+    return MIN_FAILURE_NANOS
+        + config.getTimeouts().getSlowEvictionNanos()
+        - config.evictionTimeoutNanos();
+  }
+
+  /**
+   * Returns whether no member answers, and the test has failed for over {@code minNanos}. Unless
+   * {@code wasSilent}, the leader must also have had the time to excuse it, and not have done so.
+   */
+  boolean isDataPortSilent(long minNanos, boolean wasSilent) {
+    return dataPaths.reach() == DataReach.NONE
+        && failureNanos > Math.max(minNanos, getReportDelayNanos() + 2 * config.getRenewNanos())
+        && (wasSilent || !arePeersStalled);
   }
 
   ServiceEvidence getEvidence(long nowNanos, boolean hasSlowPath) {

@@ -285,7 +285,8 @@ public final class Readiness {
     if (peers.countPeers() == 0 || !(paths.isFailing() || census.isFailing())) {
       // The eviction timeout exceeds a pause of the peers, and the rest is for their queues.
       return observations.isDataPortSilent(
-              context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS / 2)
+              context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS / 2,
+ impairment == Impairment.DATA_PATHS)
           ? Impairment.DATA_PATHS
           : Impairment.NONE;
     }
