@@ -74,7 +74,7 @@ final class ClusterStage {
             disks::isEmpty);
     truth = new GroundTruth(manifest, processes, views, disks);
     changes = new HostChanges(measurement, truth, context.getLimits().pauseNanos(), nodeCount);
-    roles = new NodeRoles(measurement, truth, changes, processes, nodeCount);
+    roles = new NodeRoles(measurement, truth, changes, processes, failures, nodeCount);
     overload = new OverloadChecker(context, truth, roles, failures, violations);
     drains = new DrainChecker(context, truth, processes, failures, views, pairs, violations);
     tables = new MemberTables(nodeCount);

@@ -123,14 +123,14 @@ final class DrainChecker {
             + step.description();
     Violation violation = new Violation("S6", nowNanos, message, node, null);
     if (LongStream.of(periodEndNanos)
-        .anyMatch(end -> listStalls(end - lengthNanos, end).isEmpty())) {
+        .anyMatch(end -> listStalls(node, end - lengthNanos, end).isEmpty())) {
       violations.add(violation);
     } else if (periodEndNanos.length > 0) {
       stalledDrains.add(
           new StalledDrain(
               node,
               nowNanos,
-              listStalls(startNanos, nowNanos),
+              listStalls(node, startNanos, nowNanos),
               new AtomicBoolean(isLastHolder(startNanos, nowNanos)),
               violation));
     }
@@ -145,8 +145,15 @@ final class DrainChecker {
             situation -> situation.hosts().stream().filter(views::isHost).limit(2).count() > 1);
   }
 
-  private List<Stall> listStalls(long startNanos, long endNanos) {
+  /**
+   * Returns the stalls on the path of the drain of {@code node}. It waits for another node's store
+   * only if a replicated state lacks a holder, and so needs its row.
+   */
+  private List<Stall> listStalls(int node, long startNanos, long endNanos) {
+    boolean mayNeedOtherNodes =
+        isLastHolder(startNanos, endNanos) || context.getManifest().checks().mayFillHolders();
     return failures.getStalls().stream()
+        .filter(stall -> mayNeedOtherNodes || failures.findStalledNodes(stall).get(node))
         .filter(stall -> stall.endNanos() >= startNanos - Disturbances.AFTERMATH_NANOS)
         .filter(stall -> stall.startNanos() <= endNanos)
         .toList();

@@ -17,6 +17,7 @@ import io.kinetra.verify.report.Violation;
 import io.kinetra.verify.report.Violations;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -28,8 +29,7 @@ import java.util.stream.IntStream;
  * CPU factor at which a node can still answer in time, and returning ones.
  */
 final class OverloadChecker {
-  /** The time after another fault from which S9 applies. */
-  private static final long QUIET_NANOS = 10 * Limits.SECOND;
+  private static final long QUIET_NANOS = NodeRoles.QUIET_NANOS;
 
   /** An undisturbed failover takes up to 5 s. */
   private static final long MAX_FAILOVER_NANOS = 7 * Limits.SECOND;
@@ -91,6 +91,7 @@ final class OverloadChecker {
   void checkRemoval(ViewHistory.Removal removal) {
     long endNanos = removal.timeNanos() - 1;
     if (isOnlyOverloaded(endNanos - QUIET_NANOS, endNanos)
+        && !failures.findStalledNodes(endNanos - QUIET_NANOS, endNanos).get(removal.node())
         && truth.getSituation(endNanos).network().isStarved(removal.node())
         && !isBlockedByHandler(removal.node(), endNanos)) {
       violations.add(
@@ -124,6 +125,8 @@ final class OverloadChecker {
     long limitNanos = getFailoverLimitNanos(limits);
     long endNanos = loss.timeNanos + limitNanos;
     if (!truth.getSituation(loss.timeNanos).network().getSlowNodes().isEmpty()
+        // Any node may have to restore one of the names.
+        && failures.findStalledNodes(loss.timeNanos - QUIET_NANOS, endNanos).isEmpty()
         && isOnlyOverloaded(loss.timeNanos - QUIET_NANOS, loss.timeNanos - 1)
         && isOnlyOverloaded(loss.timeNanos + limits.handoffNanos() + 1, endNanos)) {
       violations.add(
@@ -322,7 +325,10 @@ final class OverloadChecker {
     long startNanos = measurement.getSecondNanos(second);
     long endNanos = startNanos + Limits.SECOND + Limits.REQUEST_TIMEOUT_NANOS;
     NodeRoles.Roles present = roles.getRoles(second);
+    BitSet stalledNodes = failures.findStalledNodes(startNanos - QUIET_NANOS, endNanos);
     return !present.bystanders().isEmpty()
+        && !stalledNodes.intersects(present.bystanders())
+        && !stalledNodes.intersects(present.slow())
         && isOnlyOverloaded(startNanos - QUIET_NANOS, endNanos)
         && truth.holdsThroughout(
             startNanos,
@@ -336,8 +342,6 @@ final class OverloadChecker {
     double maxFactor = isSimulated ? MAX_SIMULATED_CPU_FACTOR : MAX_REAL_CPU_FACTOR;
     return measurement.hasStarted(endNanos)
         && !truth.hasProcessFault(startNanos, endNanos)
-        && failures.getStalls().stream()
-            .noneMatch(stall -> stall.startNanos() <= endNanos && stall.endNanos() >= startNanos)
         && !truth.hasStop(startNanos, endNanos)
         && truth.holdsThroughout(
             Math.max(startNanos, measurement.getSecondNanos(0)),

@@ -219,6 +219,15 @@ public final class FailureHistory {
     return nodes;
   }
 
+  /** Returns the nodes of all stalls that overlap the two times. */
+  public BitSet findStalledNodes(long startNanos, long endNanos) {
+    BitSet nodes = new BitSet();
+    stalls.stream()
+        .filter(stall -> stall.startNanos() <= endNanos && stall.endNanos() >= startNanos)
+        .forEach(stall -> nodes.or(findStalledNodes(stall)));
+    return nodes;
+  }
+
   /** Notes the first installation of the view with which a recovery ends {@code generations}. */
   public void onRecovery(long nowNanos, int viewNumber, BitSet hiddenNodes, int[] generations) {
     hiddenNodes.stream()

@@ -9,12 +9,16 @@ public final class NodeRoles {
   /** The time in which a node must answer everything again after its slowness has ended. */
   private static final long RECOVERY_NANOS = 5 * Limits.SECOND;
 
+  /** The time after another fault from which S9 applies. */
+  public static final long QUIET_NANOS = 10 * Limits.SECOND;
+
   private static final Roles NONE = new Roles(new BitSet(), new BitSet());
 
   /**
    * Both sets are empty unless a node or a handler has been slow within 30 s or is returning.
    *
-   * @param bystanders the healthy nodes that are neither slow, recovering nor returning
+   * @param bystanders the healthy nodes that are neither slow, recovering, returning nor without
+   *     the store
    */
   public record Roles(BitSet bystanders, BitSet slow) {}
 
@@ -22,6 +26,7 @@ public final class NodeRoles {
   private final GroundTruth truth;
   private final HostChanges changes;
   private final ProcessTable processes;
+  private final FailureHistory failures;
   private final int nodeCount;
   private final List<Roles> rolesBySecond = new ArrayList<>();
 
@@ -30,7 +35,9 @@ public final class NodeRoles {
       GroundTruth truth,
       HostChanges changes,
       ProcessTable processes,
+      FailureHistory failures,
       int nodeCount) {
+    this.failures = failures;
     this.processes = processes;
     this.measurement = measurement;
     this.truth = truth;
@@ -70,6 +77,7 @@ public final class NodeRoles {
     BitSet bystanders = (BitSet) truth.getSituation(timeNanos).healthy().clone();
     bystanders.and(truth.getSituation(timeNanos).hosts());
     bystanders.andNot(excluded);
+    bystanders.andNot(failures.findStalledNodes(timeNanos - QUIET_NANOS, timeNanos));
     return new Roles(bystanders, findSlowNodes(timeNanos, timeNanos));
   }
 

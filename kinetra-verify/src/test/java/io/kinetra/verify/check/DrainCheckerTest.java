@@ -75,6 +75,15 @@ class DrainCheckerTest {
     assertThat(failDrain(4, 1).check(50).violations()).hasSize(violationCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 0", "3, 1"})
+  void acceptsAStoreFailureOnlyOfTheDrainingNode(int failingNode, int violationCount) {
+    history.actor(1, 4, 1, ActorEvent.STARTED);
+    steps.failStore(8, 45, failingNode);
+
+    assertThat(failDrain(4, 1).check(50).violations()).hasSize(violationCount);
+  }
+
   @Test
   void rejectsAStallAsTheCauseForActorsWithoutAStore() {
     history.useWorkload().actor(1, 4, 1, ActorEvent.STARTED);

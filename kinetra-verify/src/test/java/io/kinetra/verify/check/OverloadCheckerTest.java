@@ -97,6 +97,17 @@ class OverloadCheckerTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 0", "3, 0", "1, 1"})
+  void acceptsRefusalsOnlyBesideAStoreFailureOfTheirHostOrASlowOne(
+      int failingNode, long expectedViolationCount) {
+    slowNode(3, 40, 100).actor(1, 2, 1, ActorEvent.STARTED);
+    new ReplicationSteps(history).failStore(2, 38, failingNode);
+
+    assertThat(callHost(2, 5, 35, 9, Refusal.OVERLOADED).check(40).violationCount())
+        .isEqualTo(expectedViolationCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({"2, 0", "3, 1"})
   void countsOnlyTheHostOfASlowHandlerAsSlow(int slowHost, long expectedViolationCount) {
     history.addSlowHandler(2, 40, slowHost, 0.5);

@@ -6,6 +6,8 @@ import io.kinetra.core.model.Member;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.FaultEffect;
+import io.kinetra.scenario.TimelineEvent;
+import io.kinetra.trace.FaultRecorder;
 import io.kinetra.trace.NodeAddresses;
 import io.kinetra.trace.PairRecord;
 import io.kinetra.trace.PairRecord.Incarnation;
@@ -39,6 +41,24 @@ final class ReplicationSteps {
           writer ->
               writer.recordFault(
                   toNanos(seconds), 0, seconds == startSeconds, FaultEffect.StoreStall.TYPE));
+    }
+  }
+
+  /** Like {@link #stallStore}, for the calls of {@code node} alone. */
+  void failStore(double startSeconds, double endSeconds, int node) {
+    TimelineEvent.OnNode step =
+        new TimelineEvent.SetStoreFailure(0, node, FaultEffect.StoreFailure.Mode.CALLS);
+    for (double seconds : List.of(startSeconds, endSeconds)) {
+      history.add(
+          seconds,
+          NodeAddresses.NO_NODE,
+          writer -> {
+            boolean isStart = seconds == startSeconds;
+            writer.recordFault(toNanos(seconds), 0, isStart, FaultEffect.StoreFailure.TYPE);
+            if (isStart) {
+              FaultRecorder.recordStep(writer, toNanos(seconds), step);
+            }
+          });
     }
   }
 
