@@ -49,10 +49,13 @@ final class SenderSessions implements SessionTable {
 
   /**
    * Treats each session that has been opened so far, and is missing, as evicted, because the
-   * store's epoch {@code acceptedNumber} has begun with an acceptance.
+   * store's epoch {@code acceptedNumber} has begun with an acceptance. A repetition leaves the
+   * sessions alone that have been opened since.
    */
   void markInDoubt(long nowSeconds, long acceptedNumber) {
-    setMark(getIdSeconds(nowSeconds + CLOCK_MARGIN_SECONDS) + 1, acceptedNumber);
+    if (acceptedNumber == 0 || acceptedNumber != getAcceptedNumber()) {
+      setMark(getIdSeconds(nowSeconds + CLOCK_MARGIN_SECONDS) + 1, acceptedNumber);
+    }
   }
 
   private void setMark(long idSeconds, long acceptedNumber) {

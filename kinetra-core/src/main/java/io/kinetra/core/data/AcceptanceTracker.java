@@ -4,9 +4,13 @@ import io.kinetra.core.actor.ApplicationCatalog.StoreSummary;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.model.DecidedEpochs;
 import io.kinetra.core.model.StoreEpoch;
+import io.kinetra.core.model.ViewNumbers;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,10 @@ public final class AcceptanceTracker extends DataComponent {
 
   private final StoreEpochLink.@Nullable Guard guard;
   private final LongSet pendingIds = new LongOpenHashSet(0);
+
+  /** The number of this process's first view in each epoch since the latest acceptance. */
+  private final NavigableMap<Long, Integer> viewNumbersByEpoch = new TreeMap<>();
+
   private BooleanConsumer listener = isCertain -> {};
 
   /** The latest success, or the start of the first call after it. */
@@ -142,6 +150,18 @@ public final class AcceptanceTracker extends DataComponent {
     return getAcceptedNumber() > firstEpochNumber && firstEpochNumber != 0;
   }
 
+  /**
+   * Returns whether the activation with {@code token} began before an acceptance that this process
+   * has seen and read. Its host may have failed before it learned of that.
+   */
+  public boolean precedesAcceptance(long token) {
+    if (firstEpochNumber == 0 || readAcceptedNumber <= firstEpochNumber) {
+      return false;
+    }
+    Map.Entry<Long, Integer> first = viewNumbersByEpoch.ceilingEntry(readAcceptedNumber);
+    return first == null || token < ViewNumbers.toLowestToken(first.getValue());
+  }
+
   /** Returns how often this node has found that another cluster or recovery has the store. */
   public int getTakeoverCount() {
     return ownReading.takeoverCount() + reportedTakeoverCount;
@@ -184,6 +204,8 @@ public final class AcceptanceTracker extends DataComponent {
     firstEpochNumber = firstEpochNumber == 0 ? epoch.number() : firstEpochNumber;
     viewEpochNanos = epoch.id() == viewEpochId ? viewEpochNanos : time.getNowNanos();
     viewEpochId = epoch.id();
+    viewNumbersByEpoch.putIfAbsent(epoch.number(), cluster.getView().getNumber());
+    viewNumbersByEpoch.headMap(readAcceptedNumber).clear();
   }
 
   /** Takes over what the threads of the store's calls have read. */

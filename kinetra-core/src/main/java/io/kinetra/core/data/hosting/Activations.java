@@ -157,6 +157,7 @@ final class Activations extends DataComponent {
       PendingStart cause = Objects.requireNonNull(mailboxes.getMailbox(actor).pendingStart);
       start(actor, cause.getReason(), cause);
       cause.onStarting(actor);
+      actor.hostedKind.runtime.claimChecks.reportMissedAcceptance(actor, cause.getPredecessor());
       if (!actor.hostedKind.isReplicated && replicas.hasReplica(actor)) {
         restartFromStore(actor);
       }

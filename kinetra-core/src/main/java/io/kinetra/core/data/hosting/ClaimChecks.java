@@ -1,6 +1,7 @@
 package io.kinetra.core.data.hosting;
 
 import io.kinetra.api.Cancellable;
+import io.kinetra.core.actor.ApplicationCatalog;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.Input;
 import io.kinetra.core.actor.Input.ClaimCheck.Cause;
@@ -17,6 +18,7 @@ import io.kinetra.core.data.registry.Registrar;
 import io.kinetra.core.data.registry.RegistrationScan;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.View;
+import io.kinetra.core.wire.Predecessor;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,21 @@ final class ClaimChecks extends DataComponent {
       mailboxes.add(actor, new Input.ClaimCheck(Cause.DOUBT, stores::openSession));
     }
     return isInDoubt;
+  }
+
+  /**
+   * Tells {@code actor}, which has just started, of an acceptance that followed the start of the
+   * activation whose state it continues.
+   */
+  void reportMissedAcceptance(HostedActor actor, @Nullable Predecessor predecessor) {
+    if (ApplicationCatalog.isDurable(actor.hostedKind.kind)
+        && (actor.isOriginBeforeAcceptance
+            || (predecessor != null && acceptances.precedesAcceptance(predecessor.token())))) {
+      mailboxes.add(
+          actor,
+          new Input.ClaimCheck(
+              Cause.ACCEPTANCE, acceptances.getReadAcceptedNumber(), stores::openSession));
+    }
   }
 
   /** Begins the reports as soon as the node notices an outage. The next step may end them. */

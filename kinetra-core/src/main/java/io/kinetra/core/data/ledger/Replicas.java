@@ -150,6 +150,9 @@ public final class Replicas extends DataComponent {
     // The store's other user may have changed the state.
     Origin origin = acceptances.isTakenOver() ? offered.withoutSufficiency() : offered;
     actor.hasRestored |= origin.record().state().length > 0;
+    actor.isOriginBeforeAcceptance =
+        origin.age() != Origin.Age.SUPERSEDED
+            && acceptances.precedesAcceptance(origin.record().token());
     Replica replica = add(actor, getOwnClaimId(), 0, origin);
     if (origin.evidence() == Origin.Evidence.FINAL) {
       copies.write(replica.key, origin.createInterimRecord(), replica.records);

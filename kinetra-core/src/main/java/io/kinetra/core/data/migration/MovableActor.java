@@ -24,6 +24,9 @@ public abstract class MovableActor extends Registration {
    */
   public boolean hasRestored;
 
+  /** Whether it starts from a copy whose activation may have missed the store's acceptance. */
+  public boolean isOriginBeforeAcceptance;
+
   /**
    * By slot, the callers whose last message was {@link Envelope#OVERTAKING}. Only faults cause such
    * messages, so this is null for most actors. It moves with the actor.
