@@ -108,6 +108,8 @@ public final class SocketRun {
           || effect instanceof FaultEffect.MaxPause
           || effect instanceof FaultEffect.StoreStall
           || effect instanceof FaultEffect.StoreFailure
+          || effect instanceof FaultEffect.StoreRollback
+          || effect instanceof FaultEffect.AcceptLost
           || effect instanceof FaultEffect.ReadOnlyDisk
           || effect instanceof FaultEffect.SlowHandler) {
         throw new BadInputException(
@@ -126,6 +128,9 @@ public final class SocketRun {
     }
     if (scenario.workload().transfers() != null) {
       throw new BadInputException("workload.transfers runs only in the simulator");
+    }
+    if (scenario.workload().accounts() != null) {
+      throw new BadInputException("workload.accounts runs only in the simulator");
     }
     if (scenario.workload().alarm() != null) {
       throw new BadInputException("workload.alarm runs only in the simulator");

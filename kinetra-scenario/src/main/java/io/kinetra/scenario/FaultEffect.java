@@ -116,6 +116,37 @@ public sealed interface FaultEffect {
     }
   }
 
+  /**
+   * Replaces the store with its state of {@code ageNanos} before the condition. The store is down
+   * for the first half of the condition, and refused until an operator accepts it at the end.
+   */
+  record StoreRollback(long ageNanos) implements FaultEffect {
+    public static final String TYPE = "store_rollback";
+
+    @Override
+    public String getType() {
+      return TYPE;
+    }
+  }
+
+  /** Runs {@code cluster lost --accept} for the replicated accounts on each selected node. */
+  record AcceptLost(Selection nodes) implements OnNodes {
+    @Override
+    public AcceptLost withNodes(Selection newNodes) {
+      return new AcceptLost(newNodes);
+    }
+
+    @Override
+    public String getType() {
+      return "accept_lost";
+    }
+
+    @Override
+    public boolean isCondition() {
+      return false;
+    }
+  }
+
   /** Fails calls of the selected nodes to the checkpoint store until the condition ends. */
   record StoreFailure(Selection nodes, Mode mode) implements OnNodes {
     public static final String TYPE = "store_failure";

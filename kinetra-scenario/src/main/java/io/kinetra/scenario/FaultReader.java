@@ -37,6 +37,8 @@ final class FaultReader {
     PARTITION("groups"),
     STORE_STALL(""),
     STORE_FAILURE("nodes mode"),
+    STORE_ROLLBACK("age"),
+    ACCEPT_LOST("nodes"),
     SLOW_HANDLER("length busy_share parallel"),
     PAUSE("nodes length"),
     SLOW("nodes factor"),
@@ -87,6 +89,11 @@ final class FaultReader {
                 + actionCount
                 + "; the limit is "
                 + MAX_ACTION_COUNT);
+      }
+      if (fault.effect() instanceof FaultEffect.StoreRollback
+          && faults.stream()
+              .anyMatch(other -> other.effect() instanceof FaultEffect.StoreRollback)) {
+        throw item.createError("is a second store_rollback; the limit is 1");
       }
       faults.add(fault);
     }
@@ -160,6 +167,8 @@ final class FaultReader {
               value.parseOrDefault("token_floor", FaultReader::parseTokenFloor, 0L));
       case STORE_STALL -> new FaultEffect.StoreStall();
       case STORE_FAILURE -> readStoreFailure(value);
+      case STORE_ROLLBACK -> readRollback(value);
+      case ACCEPT_LOST -> readAcceptLost(value);
       case SLOW_HANDLER -> readSlowHandler(value);
       case CLOCK -> readClock(value);
       case MAX_PAUSE ->
@@ -212,6 +221,19 @@ final class FaultReader {
     return new FaultEffect.StoreFailure(
         selections.readOptional(value, "nodes"),
         value.parseOrDefault("mode", ValueParsers.createEnumParser(defaultMode), defaultMode));
+  }
+
+  private static FaultEffect readRollback(YamlValue value) {
+    var unused = value.getRequired("for");
+    return new FaultEffect.StoreRollback(value.getRequired("age").parse(POSITIVE_TIME));
+  }
+
+  private FaultEffect readAcceptLost(YamlValue value) {
+    Selection nodes = readNodes(value);
+    if (nodes instanceof Selection.Random || value.find("every") != null) {
+      throw value.createError("accept_lost takes neither random nodes nor every");
+    }
+    return new FaultEffect.AcceptLost(nodes);
   }
 
   private FaultEffect readClock(YamlValue value) {

@@ -65,7 +65,8 @@ public final class ScenarioReader {
           "relay",
           "alarm",
           "inputs",
-          "transfers");
+          "transfers",
+          "accounts");
 
   private ScenarioReader() {}
 
@@ -224,7 +225,8 @@ public final class ScenarioReader {
             readRelay(workload.find("relay")),
             readAlarm(workload.find("alarm")),
             readInputs(workload.find("inputs")),
-            readTransfers(workload.find("transfers")));
+            readTransfers(workload.find("transfers")),
+            readAccounts(workload.find("accounts")));
     MatchSpec match = spec.match();
     if (match != null && spec.actorCount() < match.getActorCount()) {
       throw workload
@@ -321,6 +323,17 @@ public final class ScenarioReader {
         transfers.getRequired("rate").parse(RATE),
         transfers.parseOrDefault("failure_share", FRACTION, 0.0),
         transfers.parseOrDefault("replicated", ValueParsers::parseBoolean, false));
+  }
+
+  private static @Nullable AccountSpec readAccounts(@Nullable YamlValue accounts) {
+    if (accounts == null) {
+      return null;
+    }
+    accounts.checkKeys(List.of("names", "rate", "parallel"));
+    return new AccountSpec(
+        accounts.getRequired("names").parse(createIntegerParser(1, 1_000)),
+        accounts.getRequired("rate").parse(RATE),
+        accounts.parseOrDefault("parallel", ValueParsers::parseBoolean, false));
   }
 
   private static @Nullable AlarmSpec readAlarm(@Nullable YamlValue alarm) {

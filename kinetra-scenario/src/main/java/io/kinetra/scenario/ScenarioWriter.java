@@ -120,6 +120,8 @@ public final class ScenarioWriter {
       addDirectedEffect(mapping, directed);
     } else if (effect instanceof FaultEffect.Bandwidth bandwidth) {
       mapping.add("rate", formatQuantity(bandwidth.bitsPerSecond(), RATE_UNITS));
+    } else if (effect instanceof FaultEffect.StoreRollback rollback) {
+      mapping.add("age", formatTime(rollback.ageNanos()));
     } else if (effect instanceof FaultEffect.SlowHandler slow) {
       mapping
           .add("length", formatTime(slow.handlerNanos()))
@@ -221,6 +223,7 @@ public final class ScenarioWriter {
     AlarmSpec alarm = workload.alarm();
     InputSpec inputs = workload.inputs();
     TransferSpec transfers = workload.transfers();
+    AccountSpec accounts = workload.accounts();
     return new Mapping()
         .addIf(workload.actorCount() > 0, "actors", workload.actorCount())
         .addIf(workload.lifetimeNanos() > 0, "lifetime", formatTime(workload.lifetimeNanos()))
@@ -243,7 +246,15 @@ public final class ScenarioWriter {
         .addIf(relay != null, "relay", relay == null ? "" : formatRelay(relay))
         .addIf(alarm != null, "alarm", alarm == null ? "" : formatAlarm(alarm))
         .addIf(inputs != null, "inputs", inputs == null ? "" : formatInputs(inputs))
-        .addIf(transfers != null, "transfers", transfers == null ? "" : formatTransfers(transfers));
+        .addIf(transfers != null, "transfers", transfers == null ? "" : formatTransfers(transfers))
+        .addIf(accounts != null, "accounts", accounts == null ? "" : formatAccounts(accounts));
+  }
+
+  private static Mapping formatAccounts(AccountSpec accounts) {
+    return new Mapping()
+        .add("names", accounts.nameCount())
+        .add("rate", formatNumber(accounts.rate()))
+        .addIf(accounts.isParallel(), "parallel", true);
   }
 
   private static Mapping formatInputs(InputSpec inputs) {

@@ -68,6 +68,7 @@ final class TimelineResolver {
             emitNodeCondition(fault.getEndNanos(), condition);
           });
     } else if (!(fault.effect() instanceof FaultEffect.StoreStall
+        || fault.effect() instanceof FaultEffect.StoreRollback
         || fault.effect() instanceof FaultEffect.SlowHandler)) {
       networkFaults.add(resolveNetworkFault(fault, streamSeed, random));
     }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param alarm the durable actors that set reminders and throw, or null
  * @param inputs the clients that send numbered inputs, or null
  * @param transfers the wallets that send durable messages, or null
+ * @param accounts the actors that use each way to save and to restart, or null
  */
 public record WorkloadSpec(
     int actorCount,
@@ -37,7 +38,8 @@ public record WorkloadSpec(
     @Nullable RelaySpec relay,
     @Nullable AlarmSpec alarm,
     @Nullable InputSpec inputs,
-    @Nullable TransferSpec transfers) {
+    @Nullable TransferSpec transfers,
+    @Nullable AccountSpec accounts) {
   /** The request rate that saturates the cluster. */
   public static final double MAX_RATE = Double.POSITIVE_INFINITY;
 
@@ -46,7 +48,8 @@ public record WorkloadSpec(
 
   /** No actors and no traffic. */
   public static final WorkloadSpec NONE =
-      new WorkloadSpec(0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null, null, null);
+      new WorkloadSpec(
+          0, 0, 0, 0, 0, 100, 0, 0, 0, 0, AUTOMATIC, null, null, null, null, null, null);
 
   public boolean isReplicated() {
     return match != null && match.isReplicated();
@@ -54,6 +57,7 @@ public record WorkloadSpec(
 
   public boolean hasReplicatedKind() {
     return isReplicated()
+        || accounts != null
         || (inputs != null && inputs.isReplicated())
         || (transfers != null && transfers.isReplicated());
   }
@@ -66,6 +70,7 @@ public record WorkloadSpec(
     return hasDurableSessions()
         || alarm != null
         || transfers != null
+        || accounts != null
         || inputs != null
         || (relay != null && relay.isDurable());
   }
@@ -96,6 +101,7 @@ public record WorkloadSpec(
     private @Nullable AlarmSpec alarm;
     private @Nullable InputSpec inputs;
     private @Nullable TransferSpec transfers;
+    private @Nullable AccountSpec accounts;
 
     private Builder(WorkloadSpec spec) {
       actorCount = spec.actorCount;
@@ -114,6 +120,7 @@ public record WorkloadSpec(
       alarm = spec.alarm;
       inputs = spec.inputs;
       transfers = spec.transfers;
+      accounts = spec.accounts;
     }
 
     public Builder setActorCount(int value) {
@@ -196,6 +203,11 @@ public record WorkloadSpec(
       return this;
     }
 
+    public Builder setAccounts(@Nullable AccountSpec value) {
+      accounts = value;
+      return this;
+    }
+
     public WorkloadSpec build() {
       return new WorkloadSpec(
           actorCount,
@@ -213,7 +225,8 @@ public record WorkloadSpec(
           relay,
           alarm,
           inputs,
-          transfers);
+          transfers,
+          accounts);
     }
   }
 }

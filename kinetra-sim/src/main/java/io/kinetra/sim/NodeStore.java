@@ -17,6 +17,11 @@ final class NodeStore implements CheckpointStore {
   }
 
   @Override
+  public long getStoreId() throws Exception {
+    return shared.getStoreId();
+  }
+
+  @Override
   public Loaded load(Writer writer) throws Exception {
     throwIfActive(Mode.CALLS);
     return shared.load(writer);

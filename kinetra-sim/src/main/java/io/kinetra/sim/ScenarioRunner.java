@@ -14,6 +14,7 @@ import io.kinetra.trace.Records;
 import io.kinetra.verify.report.Report;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -29,7 +30,7 @@ public final class ScenarioRunner {
   private static final long DRAIN_TIMEOUT_NANOS = 5 * SECOND_NANOS;
 
   private static final long CONVERGENCE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
-  private static final long FINAL_CHECK_TIMEOUT_NANOS = 60 * SECOND_NANOS;
+  private static final long FINAL_CHECK_TIMEOUT_NANOS = 180 * SECOND_NANOS;
 
   private final Scenario scenario;
   private final Simulation simulation;
@@ -151,6 +152,7 @@ public final class ScenarioRunner {
         });
     simulation.shortenEpoch();
     scheduleFaults(timeline, startNanos);
+    workload.scheduleOperator(fabric, startNanos);
     workload.startLoad(fabric.getProcesses(), startNanos);
     progress.startLoad();
     simulation.advanceTo(startNanos + scenario.workload().rampNanos());
@@ -160,15 +162,22 @@ public final class ScenarioRunner {
     long cpuNanos = fabric.getCpuNanos() - startCpuNanos;
     simulation.advanceUntil(() -> workload.isDrained(fabric.getProcesses()), DRAIN_TIMEOUT_NANOS);
     long endNanos = simulation.getNowNanos() - startNanos;
+    boolean hasNetworkFault =
+        timeline.networkFaults().stream().anyMatch(fault -> fault.isActive(endNanos));
     if (scenario.workload().transfers() != null) {
-      checkFinalTransfers(
-          timeline.networkFaults().stream().anyMatch(fault -> fault.isActive(endNanos)));
+      runFinalCheck(
+          hasNetworkFault,
+          onDone -> workload.checkFinalTransfers(fabric.getProcesses().get(0), onDone));
+    }
+    if (scenario.workload().accounts() != null) {
+      runFinalCheck(
+          hasNetworkFault, onDone -> workload.checkFinalAccounts(fabric.getProcesses(), onDone));
     }
     return cpuNanos;
   }
 
   /** A skipped check makes the run inconclusive, so that the search repeats it with a repair. */
-  private void checkFinalTransfers(boolean hasNetworkFault) {
+  private void runFinalCheck(boolean hasNetworkFault, Consumer<Runnable> check) {
     if (hasNetworkFault
         || !simulation.advanceUntil(fabric::isConverged, CONVERGENCE_TIMEOUT_NANOS)) {
       simulation
@@ -179,9 +188,9 @@ public final class ScenarioRunner {
       return;
     }
     AtomicBoolean isDone = new AtomicBoolean();
-    workload.checkFinalTransfers(fabric.getProcesses().get(0), () -> isDone.set(true));
+    check.accept(() -> isDone.set(true));
     if (!simulation.advanceUntil(isDone::get, FINAL_CHECK_TIMEOUT_NANOS)) {
-      recordFailure("the final check of the transfers did not end");
+      recordFailure("the final check of the workload did not end");
     }
   }
 

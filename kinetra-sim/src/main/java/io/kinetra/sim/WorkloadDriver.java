@@ -10,10 +10,12 @@ import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.event.MoveCause;
 import io.kinetra.core.model.Member;
+import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.View;
 import io.kinetra.scenario.Fault;
 import io.kinetra.scenario.FaultEffect;
 import io.kinetra.scenario.Scenario;
+import io.kinetra.sim.fabric.Fabric;
 import io.kinetra.sim.fabric.FabricAddresses;
 import io.kinetra.sim.fabric.NodeSoftware;
 import io.kinetra.sim.fabric.ProcessObserver;
@@ -23,6 +25,8 @@ import io.kinetra.store.CheckpointStore;
 import io.kinetra.store.InMemoryCheckpointStore;
 import io.kinetra.store.SimulatedStoreScope;
 import io.kinetra.trace.NameSample;
+import io.kinetra.workload.AccountChecker;
+import io.kinetra.workload.AccountLoad;
 import io.kinetra.workload.AlarmChecker;
 import io.kinetra.workload.InputClients;
 import io.kinetra.workload.Instruments;
@@ -53,14 +57,12 @@ final class WorkloadDriver implements NodeSoftware {
   private final TransferChecker transferChecker = new TransferChecker();
   private final List<Fault> storeStalls;
   private final boolean hasStoreFailure;
-  private final CheckpointStore store = new InMemoryCheckpointStore();
+  private final AccountChecker accountChecker;
+  private final @Nullable Fault rollback;
+  private final CheckpointStore store;
 
   /** The applications are production code, so their own implementations of a store are live too. */
-  private final SimulatedStoreScope storeScope =
-      new SimulatedStoreScope(
-          store,
-          configured ->
-              !(configured instanceof InMemoryCheckpointStore || configured instanceof NodeStore));
+  private final SimulatedStoreScope storeScope;
 
   /** The workload of each node's latest process; only that node's thread writes an element. */
   private final @Nullable Workload[] workloads;
@@ -88,6 +90,21 @@ final class WorkloadDriver implements NodeSoftware {
     hasStoreFailure =
         scenario.faults().stream()
             .anyMatch(fault -> fault.effect() instanceof FaultEffect.StoreFailure);
+    accountChecker = new AccountChecker(scenario);
+    rollback =
+        scenario.faults().stream()
+            .filter(fault -> fault.effect() instanceof FaultEffect.StoreRollback)
+            .filter(fault -> fault.atNanos() < scenario.durationNanos())
+            .findFirst()
+            .orElse(null);
+    store = rollback == null ? new InMemoryCheckpointStore() : new StandbyStore();
+    storeScope =
+        new SimulatedStoreScope(
+            store,
+            configured ->
+                !(configured instanceof InMemoryCheckpointStore
+                    || configured instanceof StandbyStore
+                    || configured instanceof NodeStore));
     workloads = new Workload[scenario.cluster().nodeCount()];
   }
 
@@ -147,6 +164,7 @@ final class WorkloadDriver implements NodeSoftware {
       process.getDataTrace().addListener(inputClients.getActivationListener());
     }
     workload.addTransfers(transferChecker, process.getNode()::getNowNanos);
+    workload.addAccounts(accountChecker, process.getNode()::getNowNanos, process::spendCpu);
     workloads[node] = workload;
     process.getDataTrace().addListener(createMoveListener(process.getNode()));
     if (loadStartNanos != NOT_STARTED) {
@@ -192,6 +210,17 @@ final class WorkloadDriver implements NodeSoftware {
     getWorkload(process).flush(process.getClock().toLocalNanos(process.getNode().getNowNanos()));
   }
 
+  private boolean hasStayingHost(View view) {
+    return view.listSlots(slot -> !view.isDraining(slot))
+        .intStream()
+        .map(slot -> FabricAddresses.findNode(view.getAddress(slot), workloads.length))
+        .anyMatch(this::isHost);
+  }
+
+  private boolean isHost(int node) {
+    return getRoles(node).equals(MemberProfile.DEFAULT_ROLES);
+  }
+
   @Override
   public long computeEffectStallNanos(long nowNanos, String effectName) {
     long timeNanos = nowNanos - loadStartNanos;
@@ -209,6 +238,9 @@ final class WorkloadDriver implements NodeSoftware {
 
   @Override
   public void onView(SimulatedNode node, View view) {
+    if (accountChecker.rollback.hasBegun() && !hasStayingHost(view)) {
+      accountChecker.rollback.noteHostFailure(node.getNowNanos());
+    }
     observer.onView(getScenarioNanos(node), node.getIndex(), view);
   }
 
@@ -272,9 +304,32 @@ final class WorkloadDriver implements NodeSoftware {
         .allMatch(process -> process.isPaused() || getWorkload(process).isDrained());
   }
 
+  /** Schedules the steps of the faults that need an operator; see {@link StoreOperator}. */
+  void scheduleOperator(Fabric fabric, long startNanos) {
+    accountChecker.setOriginNanos(startNanos);
+    StoreOperator operator = new StoreOperator(scenario, fabric, startNanos);
+    if (rollback != null && scenario.workload().needsStore()) {
+      operator.scheduleRollback(rollback, (StandbyStore) store, accountChecker.rollback);
+    }
+    if (scenario.workload().accounts() != null) {
+      operator.scheduleDecisions(
+          process -> process.execute(getWorkload(process).getAccounts()::acceptLosses));
+    }
+  }
+
   /** See {@link Workload#checkFinalTransfers}. */
   void checkFinalTransfers(SimulatedProcess process, Runnable onDone) {
     process.execute(system -> getWorkload(process).checkFinalTransfers(system, onDone));
+  }
+
+  /** See {@link AccountLoad#checkFinalState}; only a host can decide on a loss. */
+  void checkFinalAccounts(List<SimulatedProcess> processes, Runnable onDone) {
+    SimulatedProcess process =
+        processes.stream()
+            .filter(candidate -> isHost(candidate.getNode().getIndex()))
+            .findFirst()
+            .orElse(processes.get(0));
+    process.execute(system -> getWorkload(process).getAccounts().checkFinalState(system, onDone));
   }
 
   private void startLoad(SimulatedProcess process) {

@@ -67,6 +67,12 @@ public final class LocalChecks {
     report(nowNanos, invariant, WorkloadNames.NO_ID, name, problem);
   }
 
+  /** Like {@link #recordStateLoss(long, long)}, at the time of the node's previous event. */
+  void recordStateLoss(long nameId) {
+    trace.recordReplicaStep(
+        new ReplicaStep(ReplicaStep.Kind.REFUSED, nameId, 0, ReplicaStep.Version.INITIAL));
+  }
+
   /** Records that a caller was told of a lost state, which S11 compares with the failures. */
   void recordStateLoss(long nowNanos, long nameId) {
     trace.recordReplicaStep(

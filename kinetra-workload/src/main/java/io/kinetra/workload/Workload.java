@@ -6,6 +6,7 @@ import io.kinetra.api.ApplicationBuilder;
 import io.kinetra.core.event.CompositeEventSink;
 import io.kinetra.core.event.EventSink;
 import io.kinetra.core.random.SeededRandom;
+import io.kinetra.scenario.AccountSpec;
 import io.kinetra.scenario.AlarmSpec;
 import io.kinetra.scenario.RelaySpec;
 import io.kinetra.scenario.Scenario;
@@ -39,7 +40,8 @@ public final class Workload implements Application {
     ALARMS,
     SLOW_ACTOR,
     INPUTS,
-    TRANSFERS
+    TRANSFERS,
+    ACCOUNTS
   }
 
   private final Scenario scenario;
@@ -55,6 +57,7 @@ public final class Workload implements Application {
   private final LocalChecks checks;
   private @Nullable InputLoad inputs;
   private @Nullable TransferLoad transfers;
+  private @Nullable AccountLoad accounts;
   private @Nullable ArrivalProcess requests;
   private @Nullable ArrivalProcess lookups;
 
@@ -138,6 +141,17 @@ public final class Workload implements Application {
     transfers = spec == null ? null : new TransferLoad(spec, checker, trueClock, checks);
   }
 
+  /** Like {@link #addTransfers}, for the accounts; {@code cpuSpender} is the constructor's. */
+  public void addAccounts(AccountChecker checker, LongSupplier trueClock, LongConsumer cpuSpender) {
+    AccountSpec spec = scenario.workload().accounts();
+    accounts = spec == null ? null : new AccountLoad(spec, checker, trueClock, checks, cpuSpender);
+  }
+
+  /** The scenario must have accounts. */
+  public AccountLoad getAccounts() {
+    return Objects.requireNonNull(accounts);
+  }
+
   @Override
   public void configure(ApplicationBuilder builder) {
     builder.addKind(sessions.getKind());
@@ -152,6 +166,9 @@ public final class Workload implements Application {
     }
     if (transfers != null) {
       transfers.actors.addKinds(builder);
+    }
+    if (accounts != null) {
+      accounts.actors.addKinds(builder);
     }
     slowActor.addKinds(builder);
   }
@@ -277,6 +294,18 @@ public final class Workload implements Application {
           Stream.TRANSFERS,
           wallets.spec.rate(),
           random -> wallets.sendCalls(system, random));
+    }
+    AccountLoad callers = accounts;
+    if (callers != null) {
+      startArrivals(
+          system,
+          originNanos,
+          Stream.ACCOUNTS,
+          callers.spec.rate(),
+          random -> {
+            long timeNanos = system.getNanoTime() - originNanos;
+            callers.sendCall(system, random, timeNanos, scenario.durationNanos() - timeNanos);
+          });
     }
     slowActor.start(system, originNanos, createRandom(Stream.SLOW_ACTOR));
   }

@@ -62,6 +62,7 @@ public final class SeedExplorer {
     scenario =
         StoreFaultGenerator.addFailures(scenario, faultPeriodNanos, Draws.derive(seed, "store"));
     scenario = StopGenerator.addStop(scenario, faultPeriodNanos, Draws.derive(seed, "stop"));
+    scenario = OutageGenerator.addOutage(scenario, space.base(), Draws.derive(seed, "outage"));
     return CopyLimitGenerator.varyCopySizes(scenario, Draws.derive(seed, "copies"));
   }
 
@@ -84,7 +85,8 @@ public final class SeedExplorer {
     }
     if (space.base().workload().isReplicated()
         || space.base().workload().inputs() != null
-        || space.base().workload().transfers() != null) {
+        || space.base().workload().transfers() != null
+        || space.base().workload().accounts() != null) {
       return RelayGenerator.addStalls(scenario, faultPeriodNanos, new Draws(~seed));
     }
     return SetupGenerator.isWorkloadOpen(space.base())

@@ -72,7 +72,8 @@ final class SetupGenerator {
         && base.workload().relay() == null
         && base.workload().alarm() == null
         && base.workload().inputs() == null
-        && base.workload().transfers() == null;
+        && base.workload().transfers() == null
+        && base.workload().accounts() == null;
   }
 
   private static Config lowerLimits(Config base, Draws draws) {

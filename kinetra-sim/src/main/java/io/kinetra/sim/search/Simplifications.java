@@ -150,6 +150,8 @@ final class Simplifications {
             load.toBuilder().setAlarm(null),
             load.toBuilder().setInputs(null),
             load.toBuilder().setTransfers(null),
+            load.toBuilder().setAccounts(null),
+            WorkloadSpec.NONE.toBuilder().setAccounts(load.accounts()),
             WorkloadSpec.NONE.toBuilder().setTransfers(load.transfers()),
             WorkloadSpec.NONE.toBuilder().setInputs(load.inputs()),
             WorkloadSpec.NONE.toBuilder().setRelay(load.relay()),

@@ -26,11 +26,19 @@ final class PatchedBuild implements AutoCloseable {
     private Entry() {}
 
     /** Returns the first failed schedule from {@code firstSeed} on as a file, or null. */
-    public static String findFailure(String base, long firstSeed, long lastSeed, int threadCount)
+    public static String findFailure(
+        String base,
+        int minNodeCount,
+        int maxNodeCount,
+        long firstSeed,
+        long lastSeed,
+        int threadCount)
         throws InterruptedException {
       SearchSpace space =
           new SearchSpace(
-              ScenarioReader.readText(base), new SearchSpace.NodeCountRange(3, 50), true);
+              ScenarioReader.readText(base),
+              new SearchSpace.NodeCountRange(minNodeCount, maxNodeCount),
+              true);
       TreeMap<Long, String> files = new TreeMap<>();
       new Search(space, List::of, threadCount, 1)
           .exploreSeeds(

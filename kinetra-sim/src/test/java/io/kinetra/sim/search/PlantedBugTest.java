@@ -59,23 +59,35 @@ class PlantedBugTest {
   @MethodSource("listPatchNames")
   @EnabledIfSystemProperty(named = PROPERTY, matches = ".+")
   void searchFindsTheBug(String patchName) throws Exception {
+    // A lasting network fault would skip the accounts' final check, and excuse each rollback.
+    boolean hasAccounts = patchName.startsWith("account-");
     String base =
         Files.readString(
                 SCENARIOS.resolve(
                     switch (patchName.substring(0, patchName.indexOf('-'))) {
                       case "transfer" -> "search/transfers.yaml";
+                      case "account" -> "search/accounts.yaml";
                       case "input" -> "search/inputs.yaml";
                       case "event" -> "search/events.yaml";
                       case "replica" -> "search/replicated.yaml";
                       default -> "search/small.yaml";
                     }))
-            + LOSS;
+            + (hasAccounts ? "" : LOSS);
     try (PatchedBuild build = new PatchedBuild(PATCHES.resolve(patchName), directory)) {
       long firstSeed = 1;
       String failure;
       Scenario scenario;
       do {
-        failure = (String) build.call("findFailure", base, firstSeed, LAST_SEED, THREAD_COUNT);
+        failure =
+            (String)
+                build.call(
+                    "findFailure",
+                    base,
+                    hasAccounts ? 2 : 3,
+                    hasAccounts ? 4 : 50,
+                    firstSeed,
+                    LAST_SEED,
+                    THREAD_COUNT);
         assertThat(failure)
             .as("a failure of %s within seeds 1..%d", patchName, LAST_SEED)
             .isNotNull();
@@ -97,6 +109,24 @@ class PlantedBugTest {
   @ValueSource(strings = {"taken-name-granted.patch", "stop-skips-reminders.patch"})
   void searchFindsAFrequentBug(String patchName) throws Exception {
     searchFindsTheBug(patchName);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          k04-output-before-save | {at: 5s, for: 12s, type: store_stall}, {at: 8s, type: crash, nodes: [0], restart_after: 12s}
+          k10-open-row-lacks-reminders | {at: 20s, type: crash, nodes: all, restart_after: 1s}
+          k13-saves-never-in-doubt | {at: 10s, for: 8s, type: store_rollback, age: 8s}, {at: 13s, type: leave, nodes: [2]}
+          k14-accept-bypasses-loss | {at: 20s, type: crash, nodes: all, restart_after: 1s}, {at: 21s, type: accept_lost, nodes: [0]}
+          """)
+  void accountsExposeTheBug(String patchName, String faults) throws Exception {
+    String scenario =
+        "{duration: 60s, cluster: {nodes: 3}, expect: outage, workload: {accounts: {names: 96, rate: 20}}, faults: ["
+            + faults
+            + "]}";
+    assertThat(listViolationsOfPatch("account-" + patchName, scenario)).isNotEmpty();
   }
 
   @ParameterizedTest

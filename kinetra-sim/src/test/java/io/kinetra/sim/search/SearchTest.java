@@ -78,6 +78,40 @@ class SearchTest {
   }
 
   @Test
+  void findsNoViolationWithAccounts() throws InterruptedException {
+    SearchSummary summary =
+        new Search(createAccountSpace(), List::of, THREAD_COUNT, 10)
+            .exploreSeeds(1, 12, (trial, progress) -> {});
+    assertThat(summary.getFailures()).isEmpty();
+    assertThat(summary.getSeedCount()).isEqualTo(12);
+  }
+
+  @Test
+  void generatesRollbacksAndAcceptancesForAccounts() {
+    SearchSpace space = createAccountSpace();
+    List<Scenario> schedules =
+        LongStream.range(0, 100)
+            .mapToObj(seed -> SeedExplorer.generateSchedule(space, seed, new Draws(seed)))
+            .toList();
+    for (Scenario schedule : schedules) {
+      Scenario reread = ScenarioReader.readText(ScenarioWriter.write(schedule));
+      assertThat(reread.faults()).isEqualTo(schedule.faults());
+      assertThat(reread.workload()).isEqualTo(schedule.workload());
+    }
+    assertThat(schedules.stream().flatMap(schedule -> schedule.faults().stream()))
+        .extracting(fault -> fault.effect().getType())
+        .contains("store_rollback", "accept_lost");
+    assertThat(schedules).anyMatch(schedule -> schedule.workload().accounts().isParallel());
+  }
+
+  private static SearchSpace createAccountSpace() {
+    return new SearchSpace(
+        readScenario(SCENARIOS.resolve("search/accounts.yaml")),
+        new SearchSpace.NodeCountRange(2, 5),
+        true);
+  }
+
+  @Test
   void generatesValidSchedulesOfEveryTypeSizeAndPolicy() {
     SearchSpace space = createSpace(50);
     List<Scenario> schedules =

@@ -312,9 +312,10 @@ final class ClusterStage {
         disks.onOperator();
         truth.invalidate();
       } else if (fault.faultType().equals(FaultEffect.StoreStall.TYPE)
+          || fault.faultType().equals(FaultEffect.StoreRollback.TYPE)
           || fault.faultType().equals(FaultEffect.StoreFailure.TYPE)) {
         failures.onStoreStall(event.timeNanos(), fault.isStart());
-        if (fault.isStart() && fault.faultType().equals(FaultEffect.StoreStall.TYPE)) {
+        if (fault.isStart() && !fault.faultType().equals(FaultEffect.StoreFailure.TYPE)) {
           failures.onStoreFailure(event.timeNanos(), 0, nodeCount);
         }
       }
