@@ -3,7 +3,10 @@ package io.kinetra.testkit;
 import static io.kinetra.testkit.ScriptedCluster.CREDIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorRef;
 import io.kinetra.api.ActorSystem;
+import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Placement;
 import io.kinetra.api.Refusal;
@@ -17,6 +20,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,6 +63,43 @@ class BusyStoreTest {
             }
           });
     }
+  }
+
+  /** The host of a restarted anchor guesses that its names are free, and claims them. */
+  @Test
+  void refusesNoCallToARunningActorOnTheGuessThatItWasLostWithItsAnchor() {
+    ActorKind<Long, Long> matchKind =
+        ActorKind.<Long, Long>of(
+                "match", Codecs.LONG, Codecs.LONG, () -> (context, in, reply) -> reply.send(in))
+            .withActivationOnDemand();
+    ActorRef<Long, Long> match = matchKind.getRef("match");
+    actors.overrides = builder -> builder.addKind(matchKind);
+    actors.kindModifier = kind -> kind.withAnchor(name -> name.startsWith("seat") ? match : null);
+    startCluster(SimulatedCluster.builder(1, 5).setStoreRowRate(200));
+    SimulatedCluster cluster = actors.cluster;
+    cluster.create(4, match, Placement.LOCAL);
+    List<ActorRef<Long, Long>> seats =
+        IntStream.range(0, 20).mapToObj(index -> actors.kind.getRef("seat" + index)).toList();
+    long holdMigration = actors.createMessage(context -> context.holdMigration());
+    for (ActorRef<Long, Long> seat : seats) {
+      cluster.create(1, seat, Placement.LOCAL);
+      cluster.ask(1, seat, holdMigration);
+    }
+    actors.runSeconds(1);
+    cluster.kill(4).runFor(Duration.ofSeconds(1));
+    int host = cluster.findNode(((Outcome.Ok<Long>) cluster.ask(0, match, 0L)).host());
+    assertThat(host).isNotEqualTo(1);
+    cluster.execute(
+        host,
+        system ->
+            system.scheduleAtFixedRate(
+                Duration.ofMillis(10),
+                (skippedCount, lateness) -> createActors(system, 20, Placement.LOCAL)));
+    cluster.runUntil("a refused start", Duration.ofSeconds(5), () -> !failures.isEmpty());
+
+    long read = actors.createMessage(context -> {});
+    assertThat(seats.stream().map(seat -> cluster.ask(host == 2 ? 3 : 2, seat, read)))
+        .hasOnlyElementsOfType(Outcome.Ok.class);
   }
 
   @ParameterizedTest

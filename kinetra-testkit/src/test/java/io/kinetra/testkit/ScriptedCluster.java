@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** A cluster of durable actors with a mutable state, in which each message runs a test's script. */
 final class ScriptedCluster {
@@ -43,6 +44,7 @@ final class ScriptedCluster {
   final List<StopReason> stopReasons = new ArrayList<>();
   private final List<Script> scripts = new ArrayList<>();
   DurableKind<long[], Long, Long> definition = createDefinition(Codecs.forType(long[].class));
+  UnaryOperator<ActorKind<Long, Long>> kindModifier = UnaryOperator.identity();
   Application overrides = builder -> {};
   Script startScript = context -> {};
   Script reminderScript = context -> {};
@@ -98,7 +100,7 @@ final class ScriptedCluster {
   }
 
   SimulatedCluster start(ClusterBuilder clusterBuilder) {
-    kind = definition.toKind();
+    kind = kindModifier.apply(definition.toKind());
     EventSink lossSink =
         new EventSink() {
           @Override

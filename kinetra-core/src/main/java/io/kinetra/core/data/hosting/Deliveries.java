@@ -287,6 +287,7 @@ public final class Deliveries extends DataComponent {
         && !kinds.getKind(key).isReplicated
         && placer.hasRestartedHere(kinds.findAnchor(key))
         && !starts.isFull()
+        && !startLimiter.isLimitReached(key)
         && checkStart(envelope) == null;
   }
 

@@ -94,18 +94,26 @@ final class StartLimiter extends DataComponent {
     if (!durableKindIds.contains(key.getKindId())) {
       return null;
     }
-    long nowNanos = time.getNowNanos();
-    advanceWindow();
-    int count = startNanosByCall.size();
-    boolean isSaturated =
-        nowNanos < saturationEndNanos || (count > saturationCount && hasOverdueCall());
-    if (isSaturated && count + admittedCount >= computeLimit(nowNanos)) {
-      saturationEndNanos = nowNanos + SATURATION_NANOS;
+    if (isLimitReached(key)) {
+      saturationEndNanos = time.getNowNanos() + SATURATION_NANOS;
       return refusal;
     }
     admittedCount++;
     deferralEndsByName.removeLong(key);
     return null;
+  }
+
+  /** Returns whether {@link #admitStart} would refuse {@code key} now. */
+  boolean isLimitReached(ActorKey key) {
+    if (!durableKindIds.contains(key.getKindId())) {
+      return false;
+    }
+    long nowNanos = time.getNowNanos();
+    advanceWindow();
+    int count = startNanosByCall.size();
+    boolean isSaturated =
+        nowNanos < saturationEndNanos || (count > saturationCount && hasOverdueCall());
+    return isSaturated && count + admittedCount >= computeLimit(nowNanos);
   }
 
   /** Admits or defers the start of {@code key} for a one-way message. */
