@@ -36,9 +36,7 @@ record Electorate(
         newGenerations,
         nonVoting,
         nonHosts,
-        hasVotingHost
-            && !rules.nonVotingSlots().isEmpty()
-            && rules.wireVersion() >= WireVersions.V6);
+        hasVotingHost && rules.wireVersion() >= WireVersions.V6);
   }
 
   /** Returns whether {@code node} has a vote if it is a member. */
