@@ -53,7 +53,7 @@ None had a violation, before or after the first version of these fixes.
 The [open failures](open-failures/README.md) have the schedules and their rates.
 
 - Behind 1.4 s of jitter, or 45% bursty loss, a member passes as many trials as the worst healthy one, or nearly. One sum over all peers cannot tell them apart.
-- Slow or filtered hosts that are idle notice their fault only when they get a name, so they fail one after another.
+- Slow hosts that are idle notice their fault only when they get a name, so they fail one after another. [Filtered ones](bug-idle-members-behind-size-filter.md) no longer do.
 - Under `available`, a path that impairs both of two members evicts neither. A joiner that two sides admit leaves a generation that must be evicted (`split-views-under-jitter`).
 - Each new fault can delay the view that the last one needs.
 - By calculation, a full-size census takes 8 s at 500 members and 19 s at 1,200.

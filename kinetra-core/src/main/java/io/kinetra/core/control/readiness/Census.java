@@ -14,6 +14,9 @@ import java.util.List;
  * common, which can relay between them. A sample cannot tell 49% from 51%, so unless a clear
  * majority of it answers, a census goes on to ping every peer, repeatedly and for longer than a
  * pause.
+ *
+ * <p>Small pings pass a size filter, so an idle member has no reason for a census. One that finds a
+ * filter therefore tells its peers, and all behind it leave in one view.
  */
 final class Census {
   /** The peers that are pinged first, for as long as a good link may take to answer. */
@@ -30,6 +33,7 @@ final class Census {
 
   private final PeerCycle peers;
   private final long tickNanos;
+  private final long noticeIntervalNanos;
   private final long timeoutTickCount;
   private final ObjectLinkedOpenHashSet<NodeAddress> pingedPeers = new ObjectLinkedOpenHashSet<>(0);
   private final ObjectLinkedOpenHashSet<NodeAddress> answeredPeers =
@@ -40,15 +44,21 @@ final class Census {
   private boolean isFailing = true;
   private boolean isPadded;
 
-  /** The small answers of a large census's sample since the last full-size one. */
+  /** The small answers of a census's sample since the last full-size one. */
   private int smallAckCount;
 
   private boolean isTestingSize;
   private boolean hasSizeFilter;
 
+  /** The next pings that also tell their peers of the size filter that this census has found. */
+  private int unsentNoticeCount;
+
+  private long lastNoticeNanos = Durations.DISTANT_PAST;
+
   Census(Config config, PeerCycle peers) {
     this.peers = peers;
     tickNanos = config.get(MembershipConfig.RETRY_INTERVAL);
+    noticeIntervalNanos = config.get(MembershipConfig.PATH_CHECK_PERIOD);
     timeoutTickCount = config.get(MembershipConfig.PROBE_TIMEOUT) / tickNanos;
   }
 
@@ -58,7 +68,7 @@ final class Census {
 
   /** Returns whether a large view's quorum answers only small pings. */
   boolean hasSizeFilter() {
-    return isFailing && hasSizeFilter;
+    return isFailing && hasSizeFilter && isLarge();
   }
 
   /**
@@ -67,6 +77,19 @@ final class Census {
    */
   void padPings() {
     isPadded = true;
+  }
+
+  /** Starts a census with full-size pings, at most once in {@code membership.path_check_period}. */
+  void handleSizeFilterNotice(long nowNanos, NodeAddress peer) {
+    if (!hasSizeFilter
+        && nowNanos - lastNoticeNanos >= noticeIntervalNanos
+        && peers.acceptsSizeFilterNotices(peer)) {
+      lastNoticeNanos = nowNanos;
+      finish(isFailing);
+      isPadded = true;
+      hasSizeFilter = true;
+      start(nowNanos);
+    }
   }
 
   /** Starts a census unless one runs. */
@@ -82,6 +105,7 @@ final class Census {
     hasSizeFilter &= hasFailed;
     isTestingSize = false;
     smallAckCount = 0;
+    unsentNoticeCount = 0;
     pingedPeers.clear();
     pingedPeers.trim();
     answeredPeers.clear();
@@ -98,20 +122,32 @@ final class Census {
 
     if ((isTestingSize || hasSizeFilter) && !ack.isPadded()) {
       smallAckCount += answeredPeers.contains(peer) ? 0 : 1;
-      hasSizeFilter |= smallAckCount >= SIZE_FILTER_ACK_COUNT;
+      if (!hasSizeFilter && smallAckCount >= SIZE_FILTER_ACK_COUNT) {
+        hasSizeFilter = true;
+        unsentNoticeCount = peers.countCensusPeers();
+      }
     } else if (answeredPeers.add(peer)) {
       smallAckCount = 0;
 
-      // A lead of two standard deviations is unlikely for a node that reaches less than half.
-      int lead = 2 * answeredPeers.size() - pingedPeers.size();
-      boolean isSampleGood =
-          !isFailing
-              && lead > 0
-              && (3 * lead > pingedPeers.size() || lead * lead > 4 * pingedPeers.size());
-      if (isSampleGood || peers.formsQuorumWith(answeredPeers)) {
+      if ((!isFailing && isSampleGood()) || peers.formsQuorumWith(answeredPeers)) {
         finish(/* hasFailed= */ false);
       }
     }
+  }
+
+  /**
+   * A lead of two standard deviations is unlikely for a node that reaches less than half. Behind a
+   * size filter no further symptom may repeat the census, so it takes three.
+   */
+  private boolean isSampleGood() {
+    int count = pingedPeers.size();
+    int lead = 2 * answeredPeers.size() - count;
+    return lead > 0
+        && (hasSizeFilter ? lead * lead > 9 * count : 3 * lead > count || lead * lead > 4 * count);
+  }
+
+  private boolean isLarge() {
+    return peers.countCensusPeers() > PINGS_PER_PEER * MIN_BATCH_SIZE;
   }
 
   void poll(long nowNanos) {
@@ -128,10 +164,10 @@ final class Census {
     }
     deadlineNanos = nowNanos + tickNanos;
     // A large census first waits for the view that usually makes it needless.
-    boolean isLarge = peerCount > PINGS_PER_PEER * MIN_BATCH_SIZE;
+    boolean isLarge = isLarge();
     long sampleTickCount = timeoutTickCount / (isLarge ? 1 : 2);
-    boolean isSample = tickCount++ < sampleTickCount && !isFailing;
-    isTestingSize = isLarge && isSample && isPadded;
+    boolean isSample = tickCount++ < sampleTickCount && !isFailing && !hasSizeFilter;
+    isTestingSize = isSample && isPadded && (isLarge || tickCount > 1);
     int batchSize =
         hasSizeFilter
             ? MIN_BATCH_SIZE
@@ -149,6 +185,10 @@ final class Census {
         i++) {
       NodeAddress peer = sample.isEmpty() ? peers.takeCensusPeer() : sample.get(i);
       pingedPeers.add(peer);
+      if (unsentNoticeCount > 0 && peers.acceptsSizeFilterNotices(peer)) {
+        unsentNoticeCount--;
+        peers.send(peer, new PathProbe(PathProbe.SIZE_FILTER_NUMBER, nowNanos, /* isPadded= */ false));
+      }
       if (!answeredPeers.contains(peer)) {
         pingCount++;
         peers.send(peer, new PathProbe(PathProbe.CENSUS_NUMBER, nowNanos, isFullSize));

@@ -1,5 +1,6 @@
 package io.kinetra.core.control.readiness;
 
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.control.ControlContext;
 import io.kinetra.core.control.membership.SlotCycle;
 import io.kinetra.core.model.NodeAddress;
@@ -72,6 +73,11 @@ final class PeerCycle {
   /** Returns whether this node is a member, and {@code next} has the same selection of voters. */
   boolean hasSameRule(View next) {
     return isMember() && view.getVoters().isRestricted() == next.getVoters().isRestricted();
+  }
+
+  /** Returns whether {@code address} is a member of a view whose members report size filters. */
+  boolean acceptsSizeFilterNotices(NodeAddress address) {
+    return isMember() && view.getWireVersion() >= WireVersions.V7 && view.findSlot(address) >= 0;
   }
 
   int countPeers() {

@@ -196,7 +196,9 @@ public final class Readiness {
    * Handles {@code message} from any process of the cluster; false if it is of another protocol.
    */
   public boolean tryHandle(long nowNanos, NodeAddress source, ControlMessage message) {
-    if (message instanceof PathProbe probe) {
+    if (message instanceof PathProbe probe && probe.number() == PathProbe.SIZE_FILTER_NUMBER) {
+      census.handleSizeFilterNotice(nowNanos, source);
+    } else if (message instanceof PathProbe probe) {
       peers.send(source, new PathProbeAck(probe.number(), probe.sentNanos(), probe.isPadded()));
     } else if (message instanceof PathProbeAck ack) {
       peers.recordAnswer(source);

@@ -32,6 +32,20 @@ class PartialFaultTest {
     assertEvictsOnlyTheMinorityBehindASizeFilter(1, isInbound);
   }
 
+  /** Only the last member has traffic, and so stalled links. */
+  @ParameterizedTest(name = "nodeCount={0}")
+  @ValueSource(ints = {20, 60, 140})
+  void evictsTheIdleMembersBehindASizeFilterToo(int nodeCount) {
+    ControlCluster cluster = ControlCluster.startFormed(1, nodeCount);
+    int keptCount = nodeCount * 3 / 5;
+    cluster.rules.add(
+        (from, to, datagram) ->
+            datagram.length > 1_000 && from < keptCount && to >= keptCount ? NetworkRule.DROP : 0);
+    scheduleStallReports(cluster, index -> index == nodeCount - 1);
+
+    cluster.waitUntilConverged(15 * SECOND, index -> index < keptCount);
+  }
+
   static void assertEvictsOnlyTheMinorityBehindASizeFilter(long seed, boolean isInbound) {
     ControlCluster cluster = ControlCluster.startFormed(seed, 140);
     int viewNumber = cluster.get(0).getState().view().getNumber();

@@ -40,9 +40,6 @@ class SeedRangeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S7: the last member behind a size filter stays for up to 16 s, in 1 of 40 runs",
-      withExceptions = AssertionError.class)
   void evictsOnlyTheMinorityBehindASizeFilterInALargeView() {
     runSeeds(
         4,
