@@ -15,7 +15,8 @@ These bugs are **removed, not fixed**: no view of this build has a version below
 ## What stays
 
 Data directories, stores, scenarios, traces and recordings of every release still open. A recovery from directories of version 4 founds a view of
-version 6 (`ReleasedDataDirectoryTest`). Messages outside a view keep the header of version 4, because release 0.4.0 sends and expects it.
+version 6 (`ReleasedDataDirectoryTest`). That view has the founding id 0, as an upgraded one has: at first it had its own, and so refused its
+PostgreSQL store of 0.3.0 as another cluster's (`StoreBackupTest`). Messages outside a view keep the header of version 4, because release 0.4.0 sends and expects it.
 A moved state of version 4 is still read, since a node of 0.4.0 can have held it since before its upgrade.
 
 A node that hears a serving cluster of version 4 stays out, founds no side, and names the upgrade that is missing (`WireUpgradeTest`).

@@ -1,7 +1,7 @@
 # The answer that superseded a retained copy always came during its next claim, and the claims blocked a move.
 version: 1
 name: retained-copy-behind-delay
-seed: 1
+seed: 8
 duration: 40s
 cluster: {nodes: 6, machines: 4}
 workload: {actors: 48, rate: 3, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}

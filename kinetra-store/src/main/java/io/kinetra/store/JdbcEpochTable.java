@@ -44,8 +44,7 @@ final class JdbcEpochTable implements EpochTable {
    *     commit's wait without a warning when its setting is cleared, so the guard then follows each
    *     operation too
    */
-  private record Active(
-      SqlDialect dialect, boolean isRechecked, LegacyWriterRows writerRows, String nodeAddress) {}
+  private record Active(SqlDialect dialect, boolean isRechecked) {}
 
   private final Database database;
   private final EpochReader reader;
@@ -79,7 +78,6 @@ final class JdbcEpochTable implements EpochTable {
     try {
       SqlDialect dialect = current.dialect();
       dialect.checkCondition(connection);
-      current.writerRows().renewIfDue(dialect, connection, current.nodeAddress());
       T result = operation.run(dialect, connection);
       if (current.isRechecked()) {
         dialect.queryNumber(connection, "SELECT 1");
@@ -293,9 +291,6 @@ final class JdbcEpochTable implements EpochTable {
               membership.hasViewEpochs() ? "'has epochs'" : "NULL",
               isMarked ? "true" : "state IS NULL"));
     }
-    if (!membership.hasViewEpochs()) {
-      openWriterRows(dialect, connection, reading).deleteEarlierRows(dialect, connection);
-    }
   }
 
   @Override
@@ -314,18 +309,14 @@ final class JdbcEpochTable implements EpochTable {
                       .withCondition("NOT " + EpochReader.createMarkCondition(unpinned));
               if (!(pinned instanceof PostgresDialect postgres)) {
                 writeRecord(own.writerName, own.acceptedNumber, own.listRecordedValues());
-                return new Active(dialect, false, LegacyWriterRows.NONE, membership.address());
+                return new Active(dialect, false);
               }
               own.insertRows(postgres, connection);
               postgres.renewCounter(connection);
               StoreServer.Standbys standbys = row.server().standbys();
               return new Active(
                   dialect.withCondition(PostgresServerReader.createStandbyCondition(standbys)),
-                  !standbys.requiredNames().isEmpty(),
-                  membership.hasViewEpochs()
-                      ? LegacyWriterRows.NONE
-                      : openWriterRows(pinned, connection, reading),
-                  membership.address());
+                  !standbys.requiredNames().isEmpty());
             });
   }
 
@@ -335,8 +326,7 @@ final class JdbcEpochTable implements EpochTable {
     JdbcEpochTable table = new JdbcEpochTable(database);
     table.active =
         database.executeWithoutEpoch(
-            (dialect, connection) ->
-                new Active(pinServer(dialect, reading), false, LegacyWriterRows.NONE, ""));
+            (dialect, connection) -> new Active(pinServer(dialect, reading), false));
     return table;
   }
 
@@ -371,12 +361,5 @@ final class JdbcEpochTable implements EpochTable {
   @Override
   public void setRefused(boolean isRefused) {
     database.monitor.setRefused(isRefused);
-  }
-
-  private static LegacyWriterRows openWriterRows(
-      SqlDialect dialect, Connection connection, Reading reading) throws SQLException {
-    StoreServer server = reading.server();
-    return LegacyWriterRows.open(
-        new PostgresServerReader(dialect, connection, server.instance()), server);
   }
 }

@@ -223,45 +223,14 @@ class StoreBackupTest {
       node.acceptStore();
 
       checkReleasedStates(node, 420_040_139_813_342_351L);
-      String stateSql =
-          "SELECT count(state) FROM kinetra_checkpoint_v1 WHERE kind = 'kinetra.store_id'";
-      assertThat(postgres.queryNumber(stateSql)).as("what stops release 0.3.0").isZero();
+      String stateSql = "SELECT count(*) FROM kinetra_checkpoint_v1 WHERE state = 'has epochs'";
+      assertThat(postgres.queryNumber(stateSql)).as("what stops release 0.3.0").isOne();
     }
   }
 
-  /** Until {@code cluster upgrade}, nodes of that release may run, and wait for such a row. */
-  @Test
-  void leavesAWriterRowForRelease030UntilAFailoverIsAccepted() throws Exception {
-    copyDataDirectory("postgres");
-    try (PostgresServer postgres = new PostgresServer();
-        PostgresServer standby = postgres.createStandby("a");
-        WalletNode node = new WalletNode(directory.resolve("data"))) {
-      postgres.execute(Files.readString(RELEASE_030.resolve("postgres/store.sql")));
-      postgres.execute("DELETE FROM kinetra_host_v1");
-      postgres.setStandbyNames("a");
-      node.start(postgres.getUrl().replace("//", "//" + standby.getAddress() + ","));
-      node.spendCoins("w0", 1);
-      String countSql =
-          "SELECT count(*) FROM kinetra_host_v1 WHERE kind LIKE 'kinetra.writer.00000001.%'";
-
-      postgres.crash();
-      standby.promote();
-
-      node.waitForRefusal("is a promoted standby");
-      assertThat(standby.queryNumber(countSql)).isOne();
-      node.acceptStore();
-      assertThat(standby.queryNumber(countSql)).isZero();
-      assertThat(node.spendCoins("w0", 1)).isEqualTo(102);
-    }
-  }
-
-  /**
-   * No view has an epoch before {@code cluster upgrade}, so only the node's record or URL tells.
-   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void refusesAFormerPrimaryAfterARestartBeforeTheUpgrade(boolean isSuccessorListed)
-      throws Exception {
+  void refusesAFormerPrimaryOfAClusterFromRelease030(boolean isSuccessorListed) throws Exception {
     copyDataDirectory("postgres");
     try (PostgresServer primary = new PostgresServer();
         PostgresServer standby = primary.createStandby("a");
@@ -288,7 +257,7 @@ class StoreBackupTest {
         assertThat(node.spendCoins("w0", 0)).isEqualTo(121);
       } else {
         node.start(primary.getUrl());
-        node.waitForRefusal("has lost confirmed saves");
+        node.waitForRefusal("is a former primary");
       }
     }
   }

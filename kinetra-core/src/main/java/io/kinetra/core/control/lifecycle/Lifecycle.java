@@ -148,6 +148,7 @@ final class Lifecycle implements RecoveryHost {
     }
     IntList none = IntList.of();
     long nonce = context.random().nextLong();
+    StoreEpoch epoch = findLatestEpoch(reports);
     View view =
         new ViewDelta(
                 founders.get(0).viewNumber(),
@@ -162,8 +163,11 @@ final class Lifecycle implements RecoveryHost {
                 isCommanded ? StoreIds.FLOOR_REQUIRED : StoreIds.FLOOR_EXPECTED,
                 needsFence ? memory.getStore().getDiscardViewNumber() : 0,
                 List.of(),
-                findLatestEpoch(reports)
-                    .withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
+                // The store of such a cluster has no epoch, and belongs to a founding with the id
+                // 0.
+                needsFence && memory.getStore().predatesEpochs() && epoch.equals(StoreEpoch.NONE)
+                    ? epoch
+                    : epoch.withFounding(founders.get(0).viewNumber(), nonce, isCommanded),
                 none,
                 none,
                 List.of(),

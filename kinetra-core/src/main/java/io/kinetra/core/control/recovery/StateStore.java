@@ -224,6 +224,11 @@ public final class StateStore implements ProposalLog {
         WireVersions.OLDEST_ACTIVE, hasJoined() ? view.getWireVersion() : initial.wireVersion());
   }
 
+  /** Returns whether this disk's cluster last had a wire version without epochs of the store. */
+  public boolean predatesEpochs() {
+    return !hasJoined() && initial.clusterId() != 0 && initial.wireVersion() < WireVersions.V6;
+  }
+
   /** Returns the store epoch of the last view, unless an operator has abandoned that store. */
   StoreEpoch getStoreEpoch() {
     if (hasJoined()) {
@@ -450,7 +455,7 @@ public final class StateStore implements ProposalLog {
                     ? view.getJoinId(view.findSlot(context.selfAddress()))
                     : initial.joinId(),
                 getViewNumber(),
-                getWireVersion(),
+                predatesEpochs() ? WireVersions.V4 : getWireVersion(),
                 listMembers(),
                 listCandidates(),
                 encodeLastSteps(),

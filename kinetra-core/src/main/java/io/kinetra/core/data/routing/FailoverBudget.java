@@ -8,7 +8,7 @@ import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.wire.DataMessageType;
 import io.kinetra.core.wire.Envelope;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class FailoverBudget extends DataComponent {
   /** The time for which an unused rate accumulates. */
   private static final long BURST_NANOS = 1_000_000_000;
 
-  /** One call restarts a name, so a popular one has priority only once in this time. */
+  /** One call restarts a name, so a popular one has priority at most once in this time. */
   private static final long NAME_INTERVAL_NANOS = 100_000_000;
 
   /** How long after the fence the names of removed members count as failing over. */
@@ -40,10 +40,9 @@ final class FailoverBudget extends DataComponent {
   private final Int2LongOpenHashMap creationPacedNanos = new Int2LongOpenHashMap(0);
   private final Int2LongOpenHashMap callPacedNanos = new Int2LongOpenHashMap(0);
 
-  /** The hashes of the names that have had priority in the present interval. */
-  private final LongOpenHashSet recentNameHashes = new LongOpenHashSet(0);
+  /** For the hash of each name that has had priority, when it can have it again. */
+  private final Long2LongOpenHashMap nextNanosByName = new Long2LongOpenHashMap(0);
 
-  private long nameIntervalEndNanos = Long.MIN_VALUE;
   private long endNanos = Long.MIN_VALUE;
 
   FailoverBudget(DataContext context) {
@@ -58,6 +57,8 @@ final class FailoverBudget extends DataComponent {
     long nowNanos = time.getNowNanos();
     if (nowNanos >= endNanos) {
       orphanedShards.clear();
+      nextNanosByName.clear();
+      nextNanosByName.trim();
     }
     for (int shard : shards.listMovedShards(previous)) {
       if (!shards.hasSameMember(previous.getPrimary(shard), previous)) {
@@ -90,12 +91,18 @@ final class FailoverBudget extends DataComponent {
     return true;
   }
 
+  /**
+   * A name's interval is the time since the fence, and so doubles. Popular names that run would
+   * otherwise use up the rate.
+   */
   private boolean tryAddName(ActorKey key) {
-    if (time.getNowNanos() >= nameIntervalEndNanos) {
-      nameIntervalEndNanos = time.getNowNanos() + NAME_INTERVAL_NANOS;
-      recentNameHashes.clear();
+    long nowNanos = time.getNowNanos();
+    if (nowNanos < nextNanosByName.getOrDefault(key.getHash(), Long.MIN_VALUE)) {
+      return false;
     }
-    return recentNameHashes.add(key.getHash());
+    long sinceFenceNanos = nowNanos - (endNanos - FAILOVER_NANOS);
+    nextNanosByName.put(key.getHash(), nowNanos + Math.max(NAME_INTERVAL_NANOS, sinceFenceNanos));
+    return true;
   }
 
   /** A name with an anchor has probably run on the primary of that anchor. */
