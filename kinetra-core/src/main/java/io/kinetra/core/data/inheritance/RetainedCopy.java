@@ -140,6 +140,7 @@ final class RetainedCopy {
         releaser,
         age == Origin.Age.SUPERSEDED ? null : remnant.lastWrite(),
         isWriteOnly,
-        age);
+        age,
+        /* mayPrecedeRow= */ remnant.source() == Source.KEEPER || remnant.source() == Source.TAKER);
   }
 }

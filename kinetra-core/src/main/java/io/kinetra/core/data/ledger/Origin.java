@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     no longer start the actor from it
  * @param lastWrite see {@link Remnant#lastWrite}
  * @param isWriteOnly whether the activation only writes the row, without running the actor
+ * @param mayPrecedeRow whether its host may have run on without this holder, and completed the row
  */
 public record Origin(
     ReplicaRecord record,
@@ -22,10 +23,19 @@ public record Origin(
     Consumer<Runnable> releaser,
     Remnant.@Nullable LastWrite lastWrite,
     boolean isWriteOnly,
-    Age age) {
+    Age age,
+    boolean mayPrecedeRow) {
   public Origin(
       ReplicaRecord record, Evidence evidence, boolean isReturned, Consumer<Runnable> releaser) {
-    this(record, evidence, isReturned, releaser, null, /* isWriteOnly= */ false, Age.CURRENT);
+    this(
+        record,
+        evidence,
+        isReturned,
+        releaser,
+        null,
+        /* isWriteOnly= */ false,
+        Age.CURRENT,
+        /* mayPrecedeRow= */ false);
   }
 
   /** How the copy relates to the acceptances of the store before this process. */
@@ -63,7 +73,8 @@ public record Origin(
   /** Returns it as one that must be compared with the row before the actor starts. */
   Origin withoutSufficiency() {
     Evidence lowered = evidence == Evidence.SUFFICIENT ? Evidence.FINAL : evidence;
-    return new Origin(record, lowered, isReturned, releaser, lastWrite, isWriteOnly, age);
+    return new Origin(
+        record, lowered, isReturned, releaser, lastWrite, isWriteOnly, age, mayPrecedeRow);
   }
 
   /** Returns the copy of an activation that has not compared it with the row. */

@@ -109,7 +109,10 @@ final class OriginCheck {
       return null;
     }
     boolean isCopyNewer =
-        isRowOlder || (priorToken == originToken && origin.evidence() == Evidence.FINAL);
+        isRowOlder
+            || (priorToken == originToken
+                && origin.evidence() == Evidence.FINAL
+                && !origin.mayPrecedeRow());
     if (origin.age() == Origin.Age.SUPERSEDED) {
       // The backup lacks the actor, or the copy's host may have run on and written the row.
       if (stored.state().length == 0 || (priorToken == originToken && !isCopyNewer)) {
