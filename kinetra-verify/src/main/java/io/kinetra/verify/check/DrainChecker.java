@@ -87,8 +87,9 @@ final class DrainChecker {
         && failedNodes.stream()
             .anyMatch(
                 other ->
-                    Math.abs(startNanosByNode[other] - startNanosByNode[node])
-                        < START_SPREAD_NANOS);
+                    context.getCluster().getMachine(other) == context.getCluster().getMachine(node)
+                        && Math.abs(startNanosByNode[other] - startNanosByNode[node])
+                            < START_SPREAD_NANOS);
   }
 
   /** An application can have immovable actors and endless effects; the workload has neither. */

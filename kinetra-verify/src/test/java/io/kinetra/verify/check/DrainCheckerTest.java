@@ -25,8 +25,10 @@ class DrainCheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, 1"})
-  void acceptsACancelledCoreOnlyBesideOneThatHasFailed(boolean hasFailedCore, int violationCount) {
+  @CsvSource({"true, 1, 0", "false, 1, 1", "true, 5, 1"})
+  void acceptsACancelledCoreOnlyBesideOneThatHasFailed(
+      boolean hasFailedCore, int machineCount, int violationCount) {
+    history.useSockets(0, machineCount);
     if (hasFailedCore) {
       failDrain(4, 0);
     }
