@@ -39,7 +39,7 @@ would have been evicted, and so counted; without one, only the recovery ended it
 
 | What was excused | Now | Test |
 |---|---|---|
-| One node's `store_failure` was a stall of all nodes | A replicated name may wait for it only if that node is its host or a holder. **After any other fault or a stop, and for drains, transit times and overload, it still counts for all nodes** | `StoreWaitsTest` |
+| One node's `store_failure` was a stall of all nodes | A replicated name may wait for it only if that node is its host or a holder. It excuses only that node's drain, unless a replicated state may lack a holder. S9 goes on between the other nodes, unless that node is slow. **After any other fault or a stop, and for transit times and the length of a failover, it still counts for all nodes** | `StoreWaitsTest`, `DrainCheckerTest`, `OverloadCheckerTest` |
 | A node's own report of a refused copy or of full backups | It counts only if the scenario's states can reach `replication.max_copy_size` | `StoreWaitsTest` |
 | The first gap of a late subscription | It needs a new activation of the topic, or a fault on any node within 30 s | `FirstGapTest` |
 
@@ -51,6 +51,9 @@ so every host counts. A stall excuses them only if the node has an actor that ma
 **The bug that it found.** In `leaving-before-effects-1`, 21 commanded drains failed at their timeout after their actors had gone. Each waited until no effect was pending,
 but the node's polls of the stalled store left no such moment. Those polls hold no data, so a drain ignores them once it has closed the effects, after 1 s.
 That schedule fails without the fix. A first guess was that they waited for the leader, because all members were draining.
+
+**A false report.** The last write of a replicated actor that has stopped can move, and move again. Its successors decode no state, so S6 found no proof of an arrival, as in `finished-actor-moves-in-stall`.
+Such a chain now needs only a last activation that finishes. S11 checks the state if the name starts again.
 
 ## Runs
 

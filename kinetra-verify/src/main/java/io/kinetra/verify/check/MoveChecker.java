@@ -159,7 +159,9 @@ final class MoveChecker {
 
   /**
    * Returns whether the move has overtaken the actor's own stop, and {@code successor} has finished
-   * it with exactly its last state. Such a successor runs no {@code onStart}, and may move too.
+   * it with exactly its last state. Such a successor runs no {@code onStart}, and may move too. If
+   * that stop had already ended the actor, only its row's last write moves. No activation then
+   * decodes the state, which S11 checks at the name's next start.
    */
   private boolean hasFinishedWithState(Activation origin, Activation successor) {
     Activation writer = origin;
@@ -170,7 +172,8 @@ final class MoveChecker {
         && writer.finalVersion != null
         && hasNoState(successor)
         && successor.stopReason == StopReason.FINISHED
-        && successor.process.getDormantRestores().hasRestored(successor, writer.finalVersion);
+        && (writer.stopReason == StopReason.FINISHED
+            || successor.process.getDormantRestores().hasRestored(successor, writer.finalVersion));
   }
 
   /**
