@@ -28,6 +28,9 @@ public final class AccountChecker {
   /** Reminders and the store's wake-ups follow the wall clocks, so a step may delay them. */
   private final boolean hasClockStep;
 
+  /** A slow node would take minutes for a slow handler, which S9 knows only as a fault. */
+  final boolean hasSlowNode;
+
   /** The faults during which the store takes no node's save. */
   private final List<Fault> outages;
 
@@ -42,6 +45,8 @@ public final class AccountChecker {
     AccountSpec spec = scenario.workload().accounts();
     accounts =
         IntStream.range(0, spec == null ? 0 : spec.nameCount()).mapToObj(Account::new).toList();
+    hasSlowNode =
+        scenario.faults().stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Slow);
     hasClockStep =
         scenario.faults().stream()
             .anyMatch(fault -> fault.effect() instanceof FaultEffect.ClockStep);

@@ -193,7 +193,7 @@ public final class AccountLoad {
         random.nextInt(CALLS_PER_RARE_OPERATION) == 0 ? RARE_OPERATIONS : COMMON_OPERATIONS;
     Operation operation = choices.get(random.nextInt(choices.size()));
     return (operation == Operation.STOP && account.isRestarted())
-            || (operation == Operation.SPEND_CPU && !spec.isParallel())
+            || (operation == Operation.SPEND_CPU && (!spec.isParallel() || checker.hasSlowNode))
         ? Operation.PERSIST
         : operation;
   }

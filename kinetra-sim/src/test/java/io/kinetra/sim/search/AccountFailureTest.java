@@ -1,0 +1,53 @@
+package io.kinetra.sim.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.kinetra.scenario.Scenario;
+import io.kinetra.scenario.ScenarioReader;
+import io.kinetra.verify.report.Violation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The open bugs that the search has found with accounts. */
+class AccountFailureTest {
+  private static final Path DIRECTORY = Path.of("src", "test", "resources", "open-failures");
+
+  /** A change of timing may move a failure from a schedule's own seed to a later one. */
+  private static final int SEED_COUNT = 64;
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void repeatsNoDurableMessageToAFinalStateAfterAnAcceptance() throws IOException {
+    assertThat(findViolation("final-state-lacks-acceptance", "(CREDIT) twice")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void reportsNoLossIfOneOfTwoHostsCrashesInItsStopAndAgain() throws IOException {
+    assertThat(findViolation("second-crash-after-stop", "has lost its state")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void raisesTheGenerationOfASingleNodeWithAStaleDiskAndAStore() throws IOException {
+    assertThat(findViolation("stale-disk-of-single-node", "its earlier generation")).isEmpty();
+  }
+
+  private static Optional<Violation> findViolation(String scheduleName, String messagePart)
+      throws IOException {
+    Scenario scenario =
+        ScenarioReader.readText(Files.readString(DIRECTORY.resolve(scheduleName + ".yaml")));
+    return LongStream.range(scenario.seed(), scenario.seed() + SEED_COUNT)
+        .mapToObj(seed -> Trial.run(scenario.withSeed(seed), List.of()).violation())
+        .filter(Objects::nonNull)
+        .filter(violation -> violation.message().contains(messagePart))
+        .findFirst();
+  }
+}
