@@ -24,3 +24,6 @@ breaks S7 instead. So the move reports what it ends.
 
 **Cost.** An actor with such a timer, and every actor with `placement.enabled=false` or without a holder of its version, leaves a delayed host about 8
 s later than before.
+
+**A second reader** agrees with the proof only where a plain round trip exceeds the request timeout. At a delay of 1 s, only the copy and the reply together do.
+Confirming in the store, or sending the reply with the copy, would need no move. Neither is built, so that case stays an expected failure.

@@ -10,7 +10,10 @@ A restarted node is healthy if at most three actors repeat only known failures. 
 
 **Rejected.** Tolerating any three failing actors would pass a release that breaks a kind with one actor. The reminder's stored count of attempts would not cover durable messages or starts.
 
+**A regression,** found by an independent, model-run test: the file had no application version. After a rollback, the failures of the refused release counted as usual, and its second
+deploy reached all nodes with status 0. A process now reports only the entries of its own version.
+
 **Tests.** The two new cases of `HealthWatchTest`, and `FailureMonitorTest`.
 
-**Cost and limits.** A release that is deployed again within ten minutes may repeat its failure in three actors. A process that is killed, or of release 0.4.0, writes no file,
+**Cost and limits.** An application without a version has no history. A process that is killed, or of release 0.4.0, writes no file,
 and an actor's very first failure on a restarted node looks like a faulty release.

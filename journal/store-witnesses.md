@@ -53,9 +53,8 @@ A batch also compares its counter's old value, so rows that are restored into a 
 standby's name is readable. A silent host in a URL's list delays a node's first operation by up to 2 s, as in 0.3.0.
 
 **Not detected in general:** an `UPDATE` that sets one actor's row back and leaves the counters. It is seen only if it is among a running process's last 1,024 saves and
-the server then restarts. It is a write by the operator, like a purge, and no system can refuse it. Take two histories: in one, a node saves an actor once and another
-actor once more; in the other it saves the first twice, and SQL puts that row back and the other forward. The databases are equal. Only a record of each row outside
-the database separates them, and that record would be the store. So the guarantees assume that only Kinetra writes single rows. A node's memory is such a record only
+the server then restarts. It is a write by the operator, like a purge. The guarantees assume that only Kinetra writes single rows. That is a choice, not a proof: a digest of the rows' sequences in the counters
+would show it, at the price of refusing every purge. A node's memory is such a record only
 for its latest saves, and only until it ends, so it gives no promise. Rows that go back with their counters are refused (`StandaloneStoreTest`).
 
 ## A table in a refused database

@@ -2,7 +2,7 @@
 version: 1
 name: emptied-read-only-disk
 seed: 40000006608
-duration: 41s
+duration: 80s
 cluster: {nodes: 2, machines: 2}
 workload: {actors: 1, rate: 2}
 expect: [outage, overload]
@@ -11,3 +11,4 @@ faults:
   - {at: 2s, type: crash, nodes: [1], restart_after: 200ms, disk: empty}
   - {at: 7s, type: crash, nodes: [1], restart_after: 1s}
   - {at: 7s, type: crash, nodes: [0], restart_after: 4ms}
+  - {at: 42s, type: recover}

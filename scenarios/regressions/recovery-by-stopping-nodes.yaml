@@ -2,7 +2,7 @@
 version: 1
 name: recovery-by-stopping-nodes
 seed: 40000010281
-duration: 88s
+duration: 130s
 cluster: {nodes: 4, machines: 4}
 workload: {actors: 48, lifetime: 40s, rate: 3, lookup_rate: 0.5, match: {size: 2, tick_rate: 5, placement: place_near, replicated: true, state_size: 400B}}
 expect: [outage, overload]

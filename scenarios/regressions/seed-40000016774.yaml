@@ -2,7 +2,7 @@
 version: 1
 name: seed-40000016774
 seed: 40000016774
-duration: 92s
+duration: 130s
 cluster: {nodes: 10, machines: 2, non_hosts: [1, "3-5", 7, 9]}
 expect: [outage, overload]
 faults:

@@ -19,21 +19,25 @@ import org.slf4j.LoggerFactory;
 /**
  * Passes the origins of exceptions and the names of failed starts to a node's next processes. An
  * actor that always fails may do so only once a minute, so a {@code cluster restart} soon after
- * another would otherwise blame it on the release.
+ * another would otherwise blame it on the release. A process gets only those of its own application
+ * version, so that a rolled back release excuses nothing when it is deployed again.
  */
 final class FailureHistory implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FailureHistory.class);
   private static final long RETENTION_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   private final Path file;
+  private final String keyPrefix;
   private final Clock clock;
   private final Supplier<List<String>> ownFailureSource;
 
-  /** By failure, the wall time at which the last process that had it stopped. */
+  /** By version and failure, the wall time at which the last process that had it stopped. */
   private final Map<String, Long> stopMillisByFailure = new TreeMap<>();
 
-  FailureHistory(Path directory, Clock clock, Supplier<List<String>> ownFailureSource) {
+  FailureHistory(
+      Path directory, String version, Clock clock, Supplier<List<String>> ownFailureSource) {
     file = directory.resolve("recent_failures");
+    keyPrefix = version + "\n";
     this.clock = clock;
     this.ownFailureSource = ownFailureSource;
     try {
@@ -52,15 +56,18 @@ final class FailureHistory implements Closeable {
     stopMillisByFailure
         .values()
         .removeIf(millis -> millis == null || Math.abs(nowMillis - millis) > RETENTION_MILLIS);
-    return List.copyOf(stopMillisByFailure.keySet());
+    return stopMillisByFailure.keySet().stream()
+        .filter(key -> key.startsWith(keyPrefix))
+        .map(key -> key.substring(keyPrefix.length()))
+        .toList();
   }
 
   @Override
   public void close() throws IOException {
     List<String> ownFailures = ownFailureSource.get();
     synchronized (this) {
-      ownFailures.forEach(failure -> stopMillisByFailure.put(failure, clock.millis()));
-      if (listFailures().isEmpty()) {
+      ownFailures.forEach(failure -> stopMillisByFailure.put(keyPrefix + failure, clock.millis()));
+      if (listFailures().isEmpty() && stopMillisByFailure.isEmpty()) {
         Files.deleteIfExists(file);
       } else {
         PrivateFiles.replace(file, new ObjectMapper().writeValueAsBytes(stopMillisByFailure));

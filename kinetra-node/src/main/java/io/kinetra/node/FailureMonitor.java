@@ -41,8 +41,8 @@ final class FailureMonitor implements EventSink {
   private String lastException = "";
 
   /** Reads the failures of earlier processes; closing the result adds this one's. */
-  synchronized Closeable openHistory(Path directory, Clock clock) {
-    history = new FailureHistory(directory, clock, this::listOwnFailures);
+  synchronized Closeable openHistory(Path directory, String version, Clock clock) {
+    history = new FailureHistory(directory, version, clock, this::listOwnFailures);
     return history;
   }
 

@@ -134,8 +134,10 @@ final class NodeRuntime {
         builder.dataDirectory == null
             ? null
             : resources.register(new DataDirectory(builder.dataDirectory));
-    if (builder.dataDirectory != null) {
-      resources.register(failures.openHistory(builder.dataDirectory, Clock.systemUTC()));
+    // Without a version, an earlier process may have run another release.
+    if (builder.dataDirectory != null && !catalog.getVersion().isEmpty()) {
+      resources.register(
+          failures.openHistory(builder.dataDirectory, catalog.getVersion(), Clock.systemUTC()));
     }
     byte[] hint = dataDirectory == null ? new byte[0] : dataDirectory.readHint();
     services = catalogs.stream().flatMap(part -> part.getServices().stream()).distinct().toList();

@@ -31,15 +31,16 @@ class FailureMonitorTest {
   @Test
   void passesItsFailuresToTheProcessesOfTheNextTenMinutes(@TempDir Path directory)
       throws IOException {
-    try (Closeable history = monitor.openHistory(directory, createClock(0))) {
+    try (Closeable history = monitor.openHistory(directory, "v1", createClock(0))) {
       failStartsAndFindProblem(0, "a");
       monitor.onApplicationFailure(0, "wallet/a", new IllegalStateException());
     }
     List<String> expected = List.of(monitor.getFailures().exceptionOrigins().get(0), "wallet/a");
 
-    assertThat(readEarlierFailures(directory, 1)).isEqualTo(expected);
-    assertThat(readEarlierFailures(directory, 9)).isEqualTo(expected);
-    assertThat(readEarlierFailures(directory, 11)).isEmpty();
+    assertThat(readEarlierFailures(directory, "v0", 1)).isEmpty();
+    assertThat(readEarlierFailures(directory, "v1", 1)).isEqualTo(expected);
+    assertThat(readEarlierFailures(directory, "v1", 9)).isEqualTo(expected);
+    assertThat(readEarlierFailures(directory, "v1", 11)).isEmpty();
   }
 
   @ParameterizedTest
@@ -47,12 +48,13 @@ class FailureMonitorTest {
   void ignoresADamagedHistory(String content, @TempDir Path directory) throws IOException {
     Files.writeString(directory.resolve("recent_failures"), content);
 
-    assertThat(readEarlierFailures(directory, 0)).isEmpty();
+    assertThat(readEarlierFailures(directory, "v1", 0)).isEmpty();
   }
 
-  private static List<String> readEarlierFailures(Path directory, int minute) throws IOException {
+  private static List<String> readEarlierFailures(Path directory, String version, int minute)
+      throws IOException {
     FailureMonitor next = new FailureMonitor();
-    try (Closeable history = next.openHistory(directory, createClock(minute))) {
+    try (Closeable history = next.openHistory(directory, version, createClock(minute))) {
       return next.getFailures().earlierFailures();
     }
   }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replicated actor with a timer from a handler, on a host whose links are delayed. */
 class DelayedHostTest {
@@ -79,6 +80,23 @@ class DelayedHostTest {
     assertThat(actors.drainLosses)
         .hasSize(1 - expiryCount)
         .allSatisfy(loss -> assertThat(loss).asString().contains("timers or watches ended"));
+  }
+
+  /** A plain round trip to the host takes 1 s, so only the wait for a backup needs the move. */
+  @Test
+  @ExpectedToFail(
+      value = "K67: a lasting delay moves a replicated actor, which ends its timer (S6)",
+      withExceptions = AssertionError.class)
+  void answersAndKeepsTheTimerDuringALastingDelay() {
+    replicateDuringDelay(
+        1_000,
+        14,
+        () ->
+            assertThat(actors.tryAsk("match", context -> context.replicate(context.getState())))
+                .isInstanceOf(Outcome.Ok.class));
+    actors.runSeconds(40);
+
+    assertThat(expiryCount).isOne();
   }
 
   @Test

@@ -311,10 +311,15 @@ public final class ApplicationCatalog {
                     kind -> core.index() == 0 || kind.isParallel() || perCoreKinds.contains(kind))
                 .map(ActorKind::name)
                 .toList(),
-            String.join("+", versions),
+            getVersion(),
             roles,
             hasStore())
         .withCore(core);
+  }
+
+  /** Returns the versions that the applications have set, or an empty string. */
+  public String getVersion() {
+    return String.join("+", versions);
   }
 
   /**
