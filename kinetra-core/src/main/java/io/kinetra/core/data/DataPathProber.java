@@ -37,6 +37,7 @@ public final class DataPathProber extends DataComponent {
 
   /** Whether the present round has done so. */
   private boolean hasProbedLocalVoters;
+
   private long drawCount;
 
   public DataPathProber(DataContext context) {

@@ -18,7 +18,8 @@ public final class LeaseMessages {
   private LeaseMessages() {}
 
   /** A message that can travel through a relay. */
-  public sealed interface Relayable extends ViewMessage permits Renewal, RenewalAck, Poll, LoopsStalled {}
+  public sealed interface Relayable extends ViewMessage
+      permits Renewal, RenewalAck, Poll, LoopsStalled {}
 
   static Relayable readRelayable(WireReader reader) {
     ControlMessageType type = ControlMessageType.read(reader);

@@ -10,7 +10,8 @@ public final class PathMessages {
   /**
    * Asks for a {@link PathProbeAck} of the same size.
    *
-   * @param number {@link #SIZE_FILTER_NUMBER}, {@link #CENSUS_NUMBER}, or a higher number that names a trial
+   * @param number {@link #SIZE_FILTER_NUMBER}, {@link #CENSUS_NUMBER}, or a higher number that
+   *     names a trial
    */
   public record PathProbe(
       int number, @Encoded(TIME) long sentNanos, @Encoded(PADDING) boolean isPadded)

@@ -65,7 +65,8 @@ class ControlMessageTest {
             listDetectorMessages(),
             listLeaseAndConsensusMessages(),
             listJoinMessages(),
-            List.of(createSurvivorSeal(), new Golden(new LeaseMessages.LoopsStalled(VIEW), "e0 VIEW")))
+            List.of(
+                createSurvivorSeal(), new Golden(new LeaseMessages.LoopsStalled(VIEW), "e0 VIEW")))
         .flatMap(List::stream)
         .toList();
   }

@@ -187,7 +187,8 @@ final class Census {
       pingedPeers.add(peer);
       if (unsentNoticeCount > 0 && peers.acceptsSizeFilterNotices(peer)) {
         unsentNoticeCount--;
-        peers.send(peer, new PathProbe(PathProbe.SIZE_FILTER_NUMBER, nowNanos, /* isPadded= */ false));
+        peers.send(
+            peer, new PathProbe(PathProbe.SIZE_FILTER_NUMBER, nowNanos, /* isPadded= */ false));
       }
       if (!answeredPeers.contains(peer)) {
         pingCount++;

@@ -288,7 +288,7 @@ public final class Readiness {
       // The eviction timeout exceeds a pause of the peers, and the rest is for their queues.
       return observations.isDataPortSilent(
               context.config().getTimeouts().getSlowEvictionNanos() + PROGRESS_NANOS / 2,
- impairment == Impairment.DATA_PATHS)
+              impairment == Impairment.DATA_PATHS)
           ? Impairment.DATA_PATHS
           : Impairment.NONE;
     }

@@ -259,7 +259,9 @@ public final class LinkLayer implements Loop {
         + StreamHeader.toNanos(link.path.getSmoothedRttTicks());
   }
 
-  /** Returns the round trip to {@code slot} without the wait for the window, or 0 without a link. */
+  /**
+   * Returns the round trip to {@code slot} without the wait for the window, or 0 without a link.
+   */
   public long getPathRoundTripNanos(int slot) {
     Link link = table.findLink(slot);
     return link == null ? 0 : StreamHeader.toNanos(link.path.getSmoothedRttTicks());

@@ -428,7 +428,9 @@ public final class OutboundMigrations extends DataComponent {
         cluster.isDraining()
             && pacer.mustAwaitEffects(time.getNowNanos(), host.hasWaitingFinalEffect());
     long stopLimit =
-        host.isAwaitingStoreEpoch() || time.getNowNanos() < nextScanNanos ? 0 : pacer.computeStopLimit(time.getNowNanos(), active);
+        host.isAwaitingStoreEpoch() || time.getNowNanos() < nextScanNanos
+            ? 0
+            : pacer.computeStopLimit(time.getNowNanos(), active);
     for (int stopCount = 0; stopCount < stopLimit && !prepared.isEmpty(); ) {
       hasDueStop = stopCount == MAX_STOP_COUNT_PER_POLL;
       if (hasDueStop || (mustAwaitEffects && !prepared.element().isForced())) {

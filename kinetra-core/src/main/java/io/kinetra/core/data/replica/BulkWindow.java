@@ -99,7 +99,8 @@ final class BulkWindow {
       long queueNanos =
           Math.max(MIN_QUEUE_NANOS, Math.min(MAX_QUEUE_NANOS, baseNanos / QUEUE_DIVISOR));
       double factor =
-          Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, (double) (baseNanos + queueNanos) / delayNanos));
+          Math.max(
+              MIN_FACTOR, Math.min(MAX_FACTOR, (double) (baseNanos + queueNanos) / delayNanos));
       long nextBytes = Math.max((long) (windowBytes * factor), computeLinkFillingBytes(queueNanos));
       windowBytes = Math.max(MIN_WINDOW_BYTES, Math.min(maxWindowBytes, nextBytes));
       hasShrunk |= factor < 1;

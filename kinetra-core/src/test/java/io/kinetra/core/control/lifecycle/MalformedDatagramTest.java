@@ -10,8 +10,14 @@ import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.PreparedExitNotice;
 import io.kinetra.core.event.RejectReason;
+import io.kinetra.core.model.BackupPair;
+import io.kinetra.core.model.ClusterState;
 import io.kinetra.core.model.Contract;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.model.DataReach;
+import io.kinetra.core.model.MemberProfile;
+import io.kinetra.core.model.MemberRef;
+import io.kinetra.core.model.PairChange;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
@@ -60,6 +66,37 @@ class MalformedDatagramTest {
     cluster.runFor(SECOND);
   }
 
+  /**
+   * Blocks the data loops of all nodes but the last two, whose tests of the data port then fail.
+   */
+  private static void stallDataLoops(ControlCluster cluster) {
+    for (int round = 0; round < 6; round++) {
+      for (ControlProcess process : cluster.listRunning(index -> index < cluster.size() - 2)) {
+        process.isDataLoopStuck = true;
+        process.submit(new ControlCommand.ReportBlockedLoop());
+      }
+      for (ControlProcess process : cluster.listRunning(index -> index >= cluster.size() - 2)) {
+        process.submit(new ControlCommand.ReportDataPaths(DataReach.NONE, -1));
+      }
+      cluster.runFor(ControlCommand.ReportDataPaths.ROUND_NANOS);
+    }
+  }
+
+  /** Restarts three of five members, while the other two may still hold copies. */
+  private static void recoverWithCopies(ControlCluster cluster) {
+    ClusterState host = cluster.get(3).getState();
+    MemberRef holder = MemberRef.of(host.view(), cluster.get(4).getState().selfSlot());
+    PairChange change =
+        new PairChange(
+            MemberRef.of(host.view(), host.selfSlot()), new BackupPair(1, List.of(holder)));
+    cluster.get(3).submit(new ControlCommand.RequestPair(change));
+    cluster.runFor(3 * SECOND);
+    for (int index = 0; index < 3; index++) {
+      cluster.start(index, cluster.get(index).hint);
+    }
+    cluster.runFor(20 * SECOND);
+  }
+
   private static byte[] mutate(byte[] datagram, SeededRandom random) {
     int length = random.nextInt(4) == 0 ? random.nextInt(datagram.length + 8) : datagram.length;
     byte[] mutant = Arrays.copyOf(datagram, length);
@@ -95,6 +132,14 @@ class MalformedDatagramTest {
           return 0;
         });
     runEveryProtocol(cluster);
+    stallDataLoops(cluster);
+    ControlCluster survivors = new ControlCluster(1, 5, Config.DEFAULT);
+    survivors.profiles =
+        index ->
+            MemberProfile.of(List.of("a"), "", MemberProfile.DEFAULT_ROLES, /* hasStore= */ false);
+    survivors.form();
+    survivors.rules.addAll(cluster.rules);
+    recoverWithCopies(survivors);
     assertThat(seenTypes)
         .containsExactlyInAnyOrderElementsOf(
             Arrays.stream(ControlMessageType.values())
