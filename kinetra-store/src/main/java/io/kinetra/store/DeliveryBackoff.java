@@ -81,7 +81,10 @@ final class DeliveryBackoff {
     return ageMillis < -maxMillis ? 0 : Math.max(0, delayMillis - ageMillis);
   }
 
-  /** Makes an exception of the running step save one more attempt for the first message. */
+  /**
+   * Makes an exception of the running step save one more attempt for the first message. It also
+   * saves the step's earlier changes, so a successor must be able to continue from those.
+   */
   void prepareCallback(OutboxStream stream, StateWriter writer) {
     long id = computeId(stream);
     addAttempt(id);

@@ -482,12 +482,12 @@ final class OutboxSender {
     if (isInDoubt && tryDelayCallback(stream)) {
       return;
     }
-    stream.sessionId = 0;
-    stream.isWaiting = true;
-    hasProgress = true;
     while (isInDoubt && stream.mayHaveAppliedFirstMessage()) {
       failFirstMessage(stream, outcome);
     }
+    stream.sessionId = 0; // Until here, an exception saves the messages, which need this id.
+    stream.isWaiting = true;
+    hasProgress = true;
   }
 
   /**

@@ -8,6 +8,7 @@ import io.kinetra.api.Codecs;
 import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.api.Outcome;
 import io.kinetra.api.Reply;
+import io.kinetra.core.actor.StoreClaim;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.sim.SimulatedCluster;
 import io.kinetra.store.CheckpointStore.Writer;
@@ -42,6 +43,10 @@ abstract class AcceptanceFixture {
   long seed = 1;
   int cutOffNode = -1;
   boolean isCutOff;
+  int callbackExceptionCount;
+
+  /** Whether a new stream has the epoch 0, like one of release 0.4.0. */
+  boolean isStreamEpochOmitted;
 
   private final class Wallet implements DurableActor<Long, Long, Long> {
     @Override
@@ -52,6 +57,9 @@ abstract class AcceptanceFixture {
       } else if (message == THROW) {
         throw new IllegalStateException("planted");
       } else if (message == PAY) {
+        if (isStreamEpochOmitted) {
+          context.getLocal(StoreClaim.class, StoreClaim::new).epochNumber = 0;
+        }
         context.tellDurably(kind.getRef("w0"), 5L);
       } else if (message != READ) {
         context.persist(context.getState() + message);
@@ -68,6 +76,9 @@ abstract class AcceptanceFixture {
     @Override
     public void onDeliveryFailure(
         DurableContext<Long, Long, Long> context, DeliveryFailure failure) {
+      if (callbackExceptionCount-- > 0) {
+        throw new IllegalStateException("planted");
+      }
       deliveryFailures.add(failure.outcome());
     }
   }

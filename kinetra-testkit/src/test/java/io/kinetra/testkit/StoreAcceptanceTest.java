@@ -264,6 +264,16 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertUnknownAfterRepeat(isReplicated, /* isSessionStored= */ false);
   }
 
+  /** Without an epoch, only the stored session id lets the receiver recognize the repeat. */
+  @ParameterizedTest(name = "isReplicated={0}, hasEpoch={1}")
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void reportsARepeatAsUnknownAfterExceptionsOfTheCallback(boolean isReplicated, boolean hasEpoch)
+      throws Exception {
+    isStreamEpochOmitted = !hasEpoch;
+    callbackExceptionCount = 2;
+    assertUnknownAfterRepeat(isReplicated, /* isSessionStored= */ true);
+  }
+
   /** The receiver's node learns of the acceptance from the member that runs its calls. */
   @ParameterizedTest(name = "isSessionStored={0}, clusterSeed={1}")
   @CsvSource({"true, 1", "true, 2", "true, 3", "false, 1", "false, 2", "false, 3"})
