@@ -16,6 +16,8 @@ Such a census skips the first sample, and passes only with a quorum or a lead of
 | Test after each eviction | Two evictions in a row take about 15 s |
 | Take any full-size census ping as the notice | Under random loss, each census would start more than one other |
 
+**Wrong guess.** The first version also counted the answers to small pings from before the test. At round trips of 700 ms, members then reported filters without any (`takesNoSlowLossyPathForASizeFilter`).
+
 **Tests.** `PartialFaultTest.evictsTheIdleMembersBehindASizeFilterToo`; the schedule `idle-minority-behind-size-filter`, whose failover now takes 8.6 s; and the 592 runs of `SeedRangeTest.evictsOnlyTheMinorityBehindASizeFilterInALargeView`.
 
 **Cost.** While a filter lasts, each member sends at least 32 full-size pings every 10 s, and more the nearer it is to one half. The notice needs wire version 7.

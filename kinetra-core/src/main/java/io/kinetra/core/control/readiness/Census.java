@@ -48,6 +48,7 @@ final class Census {
   private int smallAckCount;
 
   private boolean isTestingSize;
+  private long sizeTestStartNanos = Durations.NEVER;
   private boolean hasSizeFilter;
 
   /** The next pings that also tell their peers of the size filter that this census has found. */
@@ -104,6 +105,7 @@ final class Census {
     isPadded &= hasFailed;
     hasSizeFilter &= hasFailed;
     isTestingSize = false;
+    sizeTestStartNanos = Durations.NEVER;
     smallAckCount = 0;
     unsentNoticeCount = 0;
     pingedPeers.clear();
@@ -120,8 +122,10 @@ final class Census {
       return;
     }
 
-    if ((isTestingSize || hasSizeFilter) && !ack.isPadded()) {
-      smallAckCount += answeredPeers.contains(peer) ? 0 : 1;
+    // On a slow path, many answers to the small pings from before the test are still to come.
+    boolean isFromSizeTest = ack.echoNanos() >= sizeTestStartNanos;
+    if (!ack.isPadded() && (hasSizeFilter || isFromSizeTest || (isTestingSize && isLarge()))) {
+      smallAckCount += isFromSizeTest && !answeredPeers.contains(peer) ? 1 : 0;
       if (!hasSizeFilter && smallAckCount >= SIZE_FILTER_ACK_COUNT) {
         hasSizeFilter = true;
         unsentNoticeCount = peers.countCensusPeers();
@@ -168,6 +172,11 @@ final class Census {
     long sampleTickCount = timeoutTickCount / (isLarge ? 1 : 2);
     boolean isSample = tickCount++ < sampleTickCount && !isFailing && !hasSizeFilter;
     isTestingSize = isSample && isPadded && (isLarge || tickCount > 1);
+    // A large census ends with small pings, unless its test has found a filter.
+    sizeTestStartNanos =
+        isTestingSize || (!isLarge && sizeTestStartNanos != Durations.NEVER)
+            ? Math.min(sizeTestStartNanos, nowNanos - tickNanos / 2) // Echoes are rounded down.
+            : Durations.NEVER;
     int batchSize =
         hasSizeFilter
             ? MIN_BATCH_SIZE

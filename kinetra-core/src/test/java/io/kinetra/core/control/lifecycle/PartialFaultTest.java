@@ -4,11 +4,16 @@ import static io.kinetra.core.control.Durations.MILLISECOND;
 import static io.kinetra.core.control.Durations.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.ControlConfig;
 import io.kinetra.core.control.lifecycle.ControlCluster.NetworkRule;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.core.transport.DatagramHeader;
+import io.kinetra.core.wire.ControlMessage;
+import io.kinetra.core.wire.PathMessages.PathProbe;
 import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +35,28 @@ class PartialFaultTest {
   @ValueSource(booleans = {true, false})
   void evictsOnlyTheMinorityBehindASizeFilterInALargeView(boolean isInbound) {
     assertEvictsOnlyTheMinorityBehindASizeFilter(1, isInbound);
+  }
+
+  /** The answers to small pings keep arriving after a loss has made a census full-size. */
+  @Test
+  void takesNoSlowLossyPathForASizeFilter() {
+    ControlCluster cluster = ControlCluster.startFormed(1, 45);
+    cluster.lossRate = 0.01;
+    int[] noticeCount = new int[1];
+    cluster.rules.add(
+        (from, to, datagram) -> {
+          WireReader reader = new WireReader().wrap(datagram);
+          if (new DatagramHeader().tryRead(reader)
+              && ControlMessage.read(reader) instanceof PathProbe probe
+              && probe.number() == PathProbe.SIZE_FILTER_NUMBER) {
+            noticeCount[0]++;
+          }
+          return 200 * MILLISECOND + cluster.random.nextLong(300 * MILLISECOND);
+        });
+
+    cluster.runFor(30 * SECOND);
+
+    assertThat(noticeCount[0]).isZero();
   }
 
   /** Only the last member has traffic, and so stalled links. */
