@@ -54,23 +54,24 @@ so the table below shows that the search guards these fixes, and not that it wou
 **What these checks excuse.** A rollback may remove an entry that the standby lacks if its actor ended before the outage was 2 s old. It may remove any such entry if all hosts stop, or if any fault but a drain or a store fault begins,
 until 10 s after the last store fault. A `wall_step` skips the checks of restarts, reminders and payments, and a `slow` node omits the slow handlers.
 
-**Wrong guesses.** The final check first waited 25 s, but a durable message that a lost receiver has refused is repeated only once a minute. Its operator first ran on a node that hosts nothing.
+**Wrong guesses.** The final check first waited 25 s, but a durable message that a lost receiver has refused is repeated only once a minute, and a failed start costs another. Its operator first ran on a node that hosts nothing.
 The first check of K4 needed a second failure to lose the entry, and found nothing in 60 seeds; the first of K12 never took the actors' memory, and found nothing in 60 either.
 
 ## Reverted fixes
 
-Each patch in `planted-bugs` with a bug's id reverts that fix, or the part that its first line names. Each row is one search with `--max-failures 1`, whose failed schedule passes without the patch.
+Each patch in `planted-bugs` with a bug's id reverts that fix, or the part that its first line names. Each row is one search with `--max-failures 1`, whose failed schedule has no violation without the patch.
+A count in parentheses is that of an earlier search of the same seeds, before the generator and the product last changed.
 
 | Bug | Scenario | Nodes | First seed | Seeds until the find | Violation |
 |---|---|---|---|---|---|
 | K4 | `accounts` | 2..4 | 9122000001 | 3 | A reply has an unsaved entry |
 | K6, the demotion | `replicated` | 2..5 | 9101000001 | 26 | A loss without a greater failure |
 | K8, the final view | `replicated` | 2..4 | 9127000001 | 16 | A loss without a greater failure. 81 seeds of `accounts` had not found it |
-| K9 | `accounts` | 2..4 | 9111000001 | 18 | No restart |
+| K9 | `accounts` | 2..4 | 9111000001 | 5 (18) | No restart |
 | K10 | `accounts` | 2..4 | 9121000001 | 4 | A reminder does not fire |
 | K12 | `accounts` | 2..4 | 9123000001 | 34 | A confirmed entry is missing |
-| K13 | `accounts` | 2..4 | 9113000001 | 2 | A confirmed entry is missing |
-| K14 | `accounts` | 2..4 | 9115000001 | 52 | A confirmed entry is missing |
+| K13 | `accounts` | 2..4 | 9113000001 | 15 (2) | A confirmed entry is missing |
+| K14 | `accounts` | 2..4 | 9115000001 | 15 (52) | A confirmed entry is missing |
 | K15 | `accounts` | 2..4 | 9114000001 | 2 | A state has an entry that the backup lacks |
 | K16 | `accounts` | 2..4 | 9124000001 | 8 | A payment is applied twice |
 
@@ -94,8 +95,11 @@ No schedule deploys a changed kind.
 |---|---|
 | `heir-misses-acceptance` | [Fixed](bug-heir-misses-acceptance.md) |
 | `holder-copy-precedes-accepted-row` | [Fixed](bug-holder-copy-precedes-accepted-row.md) |
-| `final-state-lacks-acceptance` | Open (S12). A replicated receiver stops at the acceptance. Its final state reaches the accepted row without running the actor, so it never doubts its senders, and a sender that has gone back pays again. 1 of 4 seeds fails |
+| `final-state-lacks-acceptance` | Open (S12). A replicated receiver's node stops or is evicted around the acceptance. Its state reaches the accepted row without running the actor, so it never doubts its senders, and a sender that has gone back pays again. 1 of 4 seeds fails |
 | `second-crash-after-stop` | Open (S11), not traced. One of two hosts crashes during its stop, and again 6 s later. An intact state is announced as lost. 1 of 4 seeds fails |
 | `stale-disk-of-single-node` | Open (P3), not traced. A single node with a store restarts from a stale disk with a lower generation. 3 of 4 seeds fail |
 
-`AccountFailureTest` runs the open ones as expected failures.
+`AccountFailureTest` runs the open ones as expected failures. After both fixes, 200 seeds from 9130000001 with 2 to 6 nodes had three failures: 58 and 134 repeated a payment, and 15 was the short wait above.
+The trace of 134 shows the cause of `final-state-lacks-acceptance`, and 58 shrinks to a schedule like it.
+
+No fix of that bug was attempted. The activation that only writes the row could set the mark, but it gets the verdict `FINISHED` also for a doubtful state, whose loss a write would accept.

@@ -30,7 +30,7 @@ public final class ScenarioRunner {
   private static final long DRAIN_TIMEOUT_NANOS = 5 * SECOND_NANOS;
 
   private static final long CONVERGENCE_TIMEOUT_NANOS = 30 * SECOND_NANOS;
-  private static final long FINAL_CHECK_TIMEOUT_NANOS = 180 * SECOND_NANOS;
+  private static final long FINAL_CHECK_TIMEOUT_NANOS = 300 * SECOND_NANOS;
 
   private final Scenario scenario;
   private final Simulation simulation;

@@ -29,8 +29,8 @@ public final class AccountLoad {
 
   private static final long FINAL_POLL_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
 
-  /** A durable message that its receiver has refused as lost is repeated once a minute. */
-  private static final long FINAL_STEP_TIMEOUT_NANOS = 75_000 * MILLISECOND_NANOS;
+  /** A durable message is repeated once a minute, after a refusal as lost and a failed start. */
+  private static final long FINAL_STEP_TIMEOUT_NANOS = 135_000 * MILLISECOND_NANOS;
 
   private static final int MAX_REMINDER_DELAY_MILLIS = 30_000;
   private static final int MAX_HANDLER_MILLIS = 500;
