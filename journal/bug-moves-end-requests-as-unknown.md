@@ -29,3 +29,9 @@ cost the requests that were redirected away from it; `CommonRoundTrip` ignores a
 **Tests.** `SlowMoveTest`, and those schedules in `scenarios/regressions`.
 
 **Cost.** Where round trips take over 50 ms, a move refuses requests sooner. Each ack updates one more average, which was not measured.
+
+**A regression.** The margin of three round trips first applied to every redirect. At a lasting round trip of 0.7 s it refused each caller's first call, which had mostly been answered:
+`rival-proposers-under-delay` broke S7 in 25 of 30 seeds. Lookups, and a first redirect by the primary without a recent drain, now keep the former rule. That schedule then passed 12 of 12 seeds,
+and the first two above 12 and 8. An automatic move away from a name's primary looks like such a redirect, and has no margin.
+
+A second reader ran `moves-on-crowded-machines` on more seeds: 11 of 33 failed before the fix, and 0 of 80 after it.

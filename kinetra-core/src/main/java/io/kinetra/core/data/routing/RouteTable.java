@@ -39,6 +39,9 @@ final class RouteTable extends DataComponent {
   /** A request that has used at most this part of its timeout is sent like a new one. */
   private static final int FRESH_TIMEOUT_DIVISOR = 8;
 
+  /** How long after the last drain a redirect may still be due to its moves. */
+  private static final long DRAIN_AFTERMATH_NANOS = 5_000_000_000L;
+
   /** The backoffs of fewer attempts add up to under 130 ms, so they explain no timeout. */
   private static final int MIN_BACKOFF_ATTEMPT_COUNT = 10;
 
@@ -84,6 +87,9 @@ final class RouteTable extends DataComponent {
 
   /** Whether the last selected slot is a new default or tentative route, with nothing in flight. */
   private boolean isRouteUnused;
+
+  /** Until when a drain counts as recent. */
+  private long drainEndNanos = Long.MIN_VALUE;
 
   RouteTable(DataContext context, PendingRequests requests) {
     super(context);
@@ -155,6 +161,11 @@ final class RouteTable extends DataComponent {
     defaults.handleView();
     failoverBudget.handleView(previous);
     View view = cluster.getView();
+    if (!view.listSlots(view::isDraining).isEmpty()) {
+      drainEndNanos = Long.MAX_VALUE;
+    } else if (drainEndNanos == Long.MAX_VALUE) {
+      drainEndNanos = time.getNowNanos() + DRAIN_AFTERMATH_NANOS;
+    }
     announcedSlots.removeIf((int slot) -> !cluster.getShards().hasSameMember(slot, previous));
     leavingSlots.removeIf(
         (int slot) ->
@@ -358,11 +369,22 @@ final class RouteTable extends DataComponent {
     return true;
   }
 
-  /** Returns how much of its timeout {@code request} needs for an attempt at {@code slot}. */
-  long getMinRemainingNanos(Call<?> request, int slot) {
+  /**
+   * Returns how much of its timeout {@code request} needs for an attempt at {@code slot}. Only a
+   * move must not cause {@code unknown}. The same margin for a caller's first redirect would refuse
+   * every first call on a slow network.
+   */
+  long getMinRemainingNanos(Call<?> request, int slot, int oldSlot, int attempt) {
     int divisor =
         cluster.isShedding(slot) ? SLOW_REMAINING_TIMEOUT_DIVISOR : MIN_REMAINING_TIMEOUT_DIVISOR;
-    long neededNanos = ROUND_TRIPS_PER_ATTEMPT * cluster.getRoundTrips().estimateNanos(slot);
+    boolean mayFollowMove =
+        attempt > 1
+            || time.getNowNanos() < drainEndNanos
+            || oldSlot != cluster.getPrimary(request.getTarget().key());
+    long neededNanos =
+        mayFollowMove && request.type != Call.Type.LOOKUP
+            ? ROUND_TRIPS_PER_ATTEMPT * cluster.getRoundTrips().estimateNanos(slot)
+            : 0;
     return Math.max(
         request.timeoutNanos / divisor,
         Math.min(neededNanos, request.timeoutNanos - request.timeoutNanos / FRESH_TIMEOUT_DIVISOR));
