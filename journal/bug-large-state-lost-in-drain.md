@@ -15,12 +15,8 @@ Read, not seen: the bound on an offer's length left out its name and watermarks,
 
 **Cost.** Three new message types. A limit remains, because a state is one array that each node copies: 256 MiB, and a quarter of the source's heap.
 
-## A forced drain lost a state of over 256 MiB
+## A higher limit in a forced drain, undone
 
-That limit keeps the data loops' copies far below a request's timeout. A commanded drain can fail and keep the actor, but a forced one ended it, which is worse than any delay.
-A forced drain now moves up to 2,000 MiB, nearly the longest array that `saveState` can return. The recorder leaves a gap for a block that its reader would take for damaged.
-
-`DrainTest.movesAStateOfOver256MibInAForcedDrain` was the expected failure, and now also checks the moved count. The tests of a reported loss use a state above a quarter of the heap, and a `saveState` that throws.
-
-**Still lost,** and reported: a state above a quarter of the heap, or for which no member has three times its size free. The source holds the actor, its bytes and their copy with the header, and the recorder copies them again.
-An `OutOfMemoryError` in the data loop would lose the node's other states too. Sending the header apart from the state would raise that share, but no drain can move a state for which no member has room.
+a4573230 let a forced drain move states of up to 2,000 MiB, and one of 600 MiB moved on real processes. An independent, model-run test then drained a host with one state of 1.2 to 1.5 GB.
+The copy kept the JVM from a safepoint for 3.5 s, the node was evicted, and 87 to 228 of its 600 small actors lost their states too, in 3 of 3 runs. That is worse than the loss of the one state.
+A fix must move such a state after all others, or in parts. The expected failure of `DrainTest` is back.

@@ -24,20 +24,16 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class DrainFailureTest {
-  private final ActorKind<String, String> archiveKind =
+  private static final ActorKind<String, String> KIND =
       ActorKind.of("archive", Codecs.STRING, Codecs.STRING, Archive::new);
-  private volatile boolean isSaveFailing;
 
-  private final class Archive implements Actor<String, String> {
+  private static final class Archive implements Actor<String, String> {
     @Override
     public void onMessage(
         ActorContext<String, String> context, String message, Reply<String> reply) {}
 
     @Override
     public byte[] saveState() {
-      if (isSaveFailing) {
-        throw new IllegalStateException("expected by the test");
-      }
       return new byte[257 << 20];
     }
   }
@@ -73,23 +69,20 @@ class DrainFailureTest {
 
   @Test
   void namesAnImmovableActorAndEndsItOnlyInAForcedDrain() throws Exception {
-    try (EmbeddedCluster cluster =
-        new EmbeddedCluster(2, builder -> builder.addKind(archiveKind))) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(2, builder -> builder.addKind(KIND))) {
       List<KinetraNode> nodes = cluster.startAll(builder -> builder);
-      assertThat(nodes.get(1).create(archiveKind.getRef("large"), Placement.LOCAL).join())
+      assertThat(nodes.get(1).create(KIND.getRef("large"), Placement.LOCAL).join())
           .isInstanceOf(Outcome.Ok.class);
 
       assertThatThrownBy(nodes.get(1).drain()::join)
           .hasCauseInstanceOf(DrainFailedException.class)
           .hasMessageContainingAll("keeps running", "archive/large", "exceeds 268435456");
       nodes.get(1).awaitReady(Duration.ofSeconds(10));
-      assertThat(nodes.get(0).lookup(archiveKind.getRef("large")).join())
-          .isInstanceOf(Outcome.Ok.class);
+      assertThat(nodes.get(0).lookup(KIND.getRef("large")).join()).isInstanceOf(Outcome.Ok.class);
 
-      isSaveFailing = true;
       assertThatThrownBy(nodes.get(1).forceDrain()::join)
           .hasCauseInstanceOf(IncompleteDrainException.class)
-          .hasMessageContainingAll("1 actor", "archive/large", "saveState threw");
+          .hasMessageContainingAll("1 actor", "archive/large", "exceeds 268435456");
     }
   }
 
@@ -98,9 +91,9 @@ class DrainFailureTest {
     CompletableFuture<Void> result = new CompletableFuture<>();
     DrainMonitor monitor = new DrainMonitor(result, Duration.ofMinutes(1).toNanos());
     for (String name : List.of("before", "during")) {
-      ActorKey key = archiveKind.getRef(name).key();
-      monitor.onActor(0, archiveKind.name(), key, 1, 1, ActorEvent.STARTED, null);
-      monitor.onActor(0, archiveKind.name(), key, 1, 1, ActorEvent.LOST, StopReason.LOST);
+      ActorKey key = KIND.getRef(name).key();
+      monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.STARTED, null);
+      monitor.onActor(0, KIND.name(), key, 1, 1, ActorEvent.LOST, StopReason.LOST);
       var unused = monitor.start(/* isForced= */ true, () -> {});
     }
 
@@ -136,8 +129,7 @@ class DrainFailureTest {
   void failsADrainThatEndsWithAnActorOnTheNode() {
     CompletableFuture<Void> result = new CompletableFuture<>();
     DrainMonitor monitor = new DrainMonitor(result, Duration.ofMinutes(1).toNanos());
-    monitor.onActor(
-        0, archiveKind.name(), archiveKind.getRef("left").key(), 1, 1, ActorEvent.STARTED, null);
+    monitor.onActor(0, KIND.name(), KIND.getRef("left").key(), 1, 1, ActorEvent.STARTED, null);
 
     monitor.handleLeft();
 

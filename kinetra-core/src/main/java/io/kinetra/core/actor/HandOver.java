@@ -16,12 +16,6 @@ public final class HandOver extends Input {
   /** Both data loops copy a state in one step, which must stay far below a request's timeout. */
   private static final int MAX_DRAINED_STATE_LENGTH = 256 << 20;
 
-  /**
-   * A forced drain accepts that delay, because it would lose the state. An array needs room for a
-   * header.
-   */
-  private static final int MAX_FORCED_STATE_LENGTH = 2_000 << 20;
-
   /** The actor, its saved state and the copy with a header must fit the heap together. */
   private static final int STATE_HEAP_DIVISOR = 4;
 
@@ -69,9 +63,9 @@ public final class HandOver extends Input {
     return release;
   }
 
-  /** Returns the limit in a forced drain, which ignores {@code actor.max_message_size}. */
+  /** Returns the limit in a drain, which ignores {@code actor.max_message_size}. */
   public static long computeMaxStateLength(long heapBytes) {
-    return Math.min(MAX_FORCED_STATE_LENGTH, heapBytes / STATE_HEAP_DIVISOR);
+    return Math.min(MAX_DRAINED_STATE_LENGTH, heapBytes / STATE_HEAP_DIVISOR);
   }
 
   /** Withdraws the request, unless the actor is answering it; any thread may call it. */
@@ -262,11 +256,9 @@ public final class HandOver extends Input {
   }
 
   private long getMaxStateLength(Activation<?, ?> activation) {
-    if (request.mode() == HandOverRequest.Mode.MOVE) {
-      return activation.executor.environment.maxMessageBytes();
-    }
-    long maxLength = activation.executor.environment.maxDrainedStateBytes();
-    return request.isForced() ? maxLength : Math.min(maxLength, MAX_DRAINED_STATE_LENGTH);
+    return request.mode() == HandOverRequest.Mode.MOVE
+        ? activation.executor.environment.maxMessageBytes()
+        : activation.executor.environment.maxDrainedStateBytes();
   }
 
   /** Handles an actor whose state does not move; {@code loss} is what stopping it loses. */

@@ -79,8 +79,15 @@ class BacklogMonitorTest {
   }
 
   @Test
+  void admitsEverythingAfterAStepOfTheRoundTrip() {
+    runTurns(5_000, false, millis -> 200);
+
+    assertThat(maxNodeLevel + maxNetworkLevel).isZero();
+  }
+
+  @Test
   void shedsForAQueueOfTheNetworkUntilItProvesToBeALongerPath() {
-    runTurns(1_500, false, millis -> 200);
+    runTurns(1_500, false, millis -> Math.min(2 + millis, 200));
     assertThat(maxNetworkLevel).isGreaterThan(AdmitShare.LEVELS_PER_HALVING);
 
     runTurns(3_500, false, millis -> 200);

@@ -4,11 +4,8 @@ import static io.kinetra.core.data.link.LinkNetwork.MILLISECOND;
 import static io.kinetra.core.data.link.LinkNetwork.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.link.LinkNetwork.Node;
-import io.kinetra.core.model.ViewDelta;
 import io.kinetra.core.transport.Transport;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,24 +28,20 @@ class JumboDatagramTest {
 
   @Test
   void sendsBurstsInJumboDatagramsOnceAProbeHasPassed() {
-    activateVersion6();
     long ordinaryCount = sendBursts(1);
     sendBursts(100);
     assertThat(sendBursts(1)).isLessThan(ordinaryCount / 4);
   }
 
   @Test
-  void sendsNoneToTheLastReleaseOrThroughAnOrdinaryInterface() {
-    sendBursts(100);
+  void sendsNoneThroughAnOrdinaryInterface() {
     network.hasJumboInterfaces = false;
-    activateVersion6();
     sendBursts(100);
     assertThat(jumboCount).isZero();
   }
 
   @Test
   void returnsToOrdinaryDatagramsWhileThePathDropsLongOnes() {
-    activateVersion6();
     sendBursts(100);
     pathLimit = Transport.MAX_DATAGRAM_LENGTH;
     sendBursts(20);
@@ -61,16 +54,6 @@ class JumboDatagramTest {
     network.runFor(70 * SECOND);
     sendBursts(20);
     assertThat(jumboCount).isGreaterThan(20);
-  }
-
-  private void activateVersion6() {
-    IntList none = IntList.of();
-    ViewDelta delta =
-        new ViewDelta(2, none, none, none, List.of(), List.of(), WireVersions.V6, none, none, 0, 0);
-    for (Node node : network.nodes) {
-      node.view = delta.applyTo(node.view);
-      node.publishState();
-    }
   }
 
   /** Checks that all messages arrive in order, and returns the datagrams that carried them. */
