@@ -14,6 +14,8 @@ With more replicated actors than the timeout allows, the drain never reached som
 | After a few small plain states, the pacer's estimate let megabytes of replicated actors stop at once | Replicated states have their own estimate |
 | Moves that wait for a link fill the drain's window of 1,536, and a pass visits no further actor meanwhile | After a quarter of a forced drain's timeout, the other actors have a window of their own and precede the waiting moves. Passes continue, so a busy one gets its further attempts |
 
+With all fixes, the real drain took 20.1 s (one run).
+
 **Wrong guesses.** Removing the limit of 1 MiB alone gained nothing in two of three simulated cases. A link's minimum round trip is no base: its first samples are capped, and it never rises.
 
 **Tests.** `DistantReplicaDrainTest`. It ends with the last move, because the P5 checker reports a leaver between its removal and its exit if no fault lies within 30 s.
