@@ -15,6 +15,7 @@ import io.kinetra.sim.actor.Ledger.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,8 +64,12 @@ class OwnershipTest {
 
       for (ActorRef<Command, Long> ref : untouched) {
         assertThat(getValue(cluster.ask(0, ref, new Append(2)))).isEqualTo(2);
-        assertThat(ledger.getLatestActor(ref).callbacks)
-            .containsExactly("start CREATED", "suspend", "resume");
+        // The balancer may move an actor once it has resumed.
+        assertThat(
+                ledger.findActors(ref).stream()
+                    .flatMap(actor -> actor.callbacks.stream())
+                    .collect(Collectors.joining(", ")))
+            .matches("start CREATED, suspend, resume(, stop MIGRATED, start MIGRATED)?");
       }
       for (ActorRef<Command, Long> ref : borrowed) {
         assertThat(ledger.findActors(ref).get(0).callbacks).endsWith("suspend", "stop LOST");
