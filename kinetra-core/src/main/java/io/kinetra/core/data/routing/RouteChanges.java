@@ -464,7 +464,9 @@ final class RouteChanges extends DataComponent {
   private boolean tryResendRequest(
       Call<?> request, int slot, Envelope retry, RouteChange change, boolean isAlone) {
     long remainingNanos = request.deadlineNanos - time.getNowNanos();
-    if (!cluster.isLeased() || remainingNanos < routes.getMinRemainingNanos(request, slot, change.oldSlot, retry.attempt())) {
+    if (!cluster.isLeased()
+        || remainingNanos
+            < routes.getMinRemainingNanos(request, slot, change.oldSlot, retry.attempt())) {
       requests.refuse(request, routes.explainDelay(change.key, change.oldSlot, change.attempt));
       return false;
     }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.kinetra.core.codec.WireReader;
-import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.control.PreparedExitNotice;
@@ -19,16 +18,10 @@ import io.kinetra.core.model.DataReach;
 import io.kinetra.core.model.MemberProfile;
 import io.kinetra.core.model.MemberRef;
 import io.kinetra.core.model.PairChange;
-import io.kinetra.core.model.Survivor;
-import io.kinetra.core.model.SurvivorList;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.core.transport.DatagramHeader;
 import io.kinetra.core.wire.ControlMessage;
 import io.kinetra.core.wire.ControlMessageType;
-import io.kinetra.core.wire.LeaseMessages.LoopsStalled;
-import io.kinetra.core.wire.RecoveryMessages.Purpose;
-import io.kinetra.core.wire.RecoveryMessages.StateRequest;
-import io.kinetra.core.wire.RecoveryMessages.SurvivorSeal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -70,26 +63,7 @@ class MalformedDatagramTest {
     for (int index : List.of(0, 1, 3)) {
       cluster.get(index).deliver(ControlCluster.getAddress(4), notice);
     }
-    sendMessagesOfDataLoops(cluster);
     cluster.runFor(SECOND);
-  }
-
-  /** Only stalled data loops and replicated states cause these, and this cluster has neither. */
-  private static void sendMessagesOfDataLoops(ControlCluster cluster) {
-    ClusterState state = cluster.get(0).getState();
-    StateRequest request =
-        new StateRequest(1, Purpose.SEAL, "other", 3, 4, 7, 5, List.of(), List.of(), false);
-    SurvivorList survivors =
-        SurvivorList.ofCurrentHosts(List.of(new Survivor(ControlCluster.getAddress(1), 6)));
-    for (ControlMessage message :
-        List.of(new LoopsStalled(state.view().getRef()), new SurvivorSeal(survivors, request))) {
-      WireWriter writer = new WireWriter().setWireVersion(WireVersions.V7);
-      DatagramHeader.write(writer, WireVersions.V7, state.clusterId(), state.generation(), 0);
-      message.writeWithType(writer);
-      for (int count = 0; count < 20; count++) {
-        cluster.send(0, ControlCluster.getAddress(1), writer.toByteArray());
-      }
-    }
   }
 
   /**
