@@ -10,7 +10,7 @@ name was still refused after 60 s.
 began over 8 s ago, has written, and waits for its client. It looks once a second while batches meet locked rows. Polls look every 10 s,
 because they skip locked rows and so meet no timeout.
 
-**A limit of SQLite.** A process that is frozen in a write blocks all other writers, and no code above SQLite can change that.
+**Open on SQLite.** A process that is frozen in a write blocks all other writers. That is not proved impossible to fix: the argument below only excludes breaking the lock, and three options are unbuilt.
 The file has one write lock. Let the holder stop just before the system call that writes its commit's pages. In one run it resumes, and in the
 other never; until then, the other processes see the same. That call checks nothing, and goes to offsets that were chosen before. So whatever another
 process commits to the log meanwhile is overwritten in the first run, and it must wait in both. The only ways out end the holder or leave the file.
@@ -23,6 +23,6 @@ process commits to the log meanwhile is overwritten in the first run, and it mus
 | Continue on a copy of the file | Not built. The nodes must agree on one copy while the copier can freeze too, and backups and nodes of 0.2.0 would use the stale file |
 
 **Test.** `AbandonedLockTest`, which for SQLite asserts that the save fails, and that saves continue after the holder's end.
-That is the test of the refusal. The expected failure beside it demanded what the argument above excludes, and is removed.
+`savesToSqliteWhileAnotherWriterIsFrozen` is the expected failure.
 
 **Cost.** Each node with durable kinds reads `pg_stat_activity` every 10 s.

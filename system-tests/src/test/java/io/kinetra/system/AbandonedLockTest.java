@@ -14,13 +14,16 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.assertj.core.util.Throwables;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node is lost while its write holds locks in the store. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -90,6 +93,33 @@ class AbandonedLockTest {
         assertThatThrownBy(() -> save(store, "other", 2)).hasStackTraceContaining(LOCK_ERROR);
       }
       assertThat(save(store, "other", 3)).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "F56: no node ends or bypasses the frozen holder of SQLite's one write lock",
+      withExceptions = AssertionError.class)
+  void savesToSqliteWhileAnotherWriterIsFrozen(@TempDir Path directory) throws Exception {
+    String url = "jdbc:sqlite:" + directory.resolve("store.db");
+    try (JdbcCheckpointStore store = JdbcCheckpointStore.open(url)) {
+      save(store, "other", 1);
+      try (Connection frozen = DriverManager.getConnection(url)) {
+        frozen.createStatement().execute("BEGIN IMMEDIATE");
+
+        assertThat(saveUnlessLocked(store)).isTrue();
+      }
+    }
+  }
+
+  private static boolean saveUnlessLocked(JdbcCheckpointStore store) throws SQLException {
+    try {
+      return save(store, "other", 2);
+    } catch (SQLException e) {
+      if (Throwables.getStackTrace(e).contains(LOCK_ERROR)) {
+        return false;
+      }
+      throw e;
     }
   }
 }
