@@ -35,9 +35,23 @@ A stop of all hosts still drops saved states, because that is how an operator re
 
 **Cost.** Such a replicated actor delays a drain until the store answers, as one with an open row does.
 
+## A host that crashes just after the acceptance
+
+An independent, model-run review found that the proof below had wrongly covered this order: the host is alive when the store is accepted, so the save can be kept.
+
+**Fix.** While a node refuses its database, a round of `ClaimChecks` lets each actor without replication leave a copy of its state to the node. Rounds repeat after 20 s, for actors that have moved there.
+`store accept` writes the copies together with [those of lost actors](bug-lost-actor-discards-doubtful-save.md), before the new epoch. A copy reuses its actor's latest sequence, because after a higher one the store would reject a pending write, and so stop the actor.
+
+**Tests.** `StoreAcceptanceTest.keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain` is the former expected failure, unchanged. `RetainedSavesTest` adds plain and moved actors, and a pending write.
+
+**Cost.** During a refusal the cluster encodes up to 2,000 states a second. A core keeps copies up to an eighth of the heap divided by the processor count, and `store accept` takes longer by their writes. Recordings have one more type of input.
+
+**Still open, and not impossible.** The command does not wait for the round, so a state without a copy still depends on its actor's next save: in the first second of a refusal, until the round has reached it, and beyond that limit of the heap.
+A replicated actor has no such copy, which matters if it has no backup. `keepsTheSavesOfAHostThatCrashesAfterAnImmediateAcceptance` is the expected failure. A round that the command starts, writes in batches and waits for would close this.
+
 ## What no fix can keep
 
-A save of an actor without replication exists on the database and in its host's memory. If the standby lacks it, and the host crashes before it has saved again, no remaining process has the save or any record of it.
+A save of an actor without replication exists on the database and in its host's memory. If the standby lacks it, and the host crashes before the operator's command has reached it, no remaining process has the save or any record of it.
 The remaining processes then have the same inputs as in a run without that save, so they cannot name the actor either. The same holds for an actor that ends before its node can notice the outage, unless every stop waited for every standby.
 Such a wait would be a synchronous standby, which avoids the loss. Without one, the cluster refuses the database until an operator gives its missing saves up, and `store accept` prints this.
 `servesNoOlderStateOfACrashedHostUntilTheOperatorGivesUpItsSaves` replaces the expected failure: nothing older is served before the acceptance, and afterwards exactly the crashed host's actors have gone back.

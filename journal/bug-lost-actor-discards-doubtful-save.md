@@ -22,4 +22,6 @@ A node that learns of an acceptance in any other way writes them before its next
 
 **Cost.** The states stay in the heap until the store answers. `store accept` writes to a database just before it accepts it, and so also to one whose acceptance then fails. Actor recordings have one more field in a stop.
 
-**Limits.** A node that stops before the acceptance loses these states, and does not report that. `KinetraNode.acceptStore()` writes only its first core's in advance, so those of other members race with their successors.
+**Limits.** A node that stops before the acceptance loses these states; `keepsTheRetainedSavesOfAHostThatStopsBeforeTheAcceptance` is the expected failure. Passing them to a peer needs a new message, and is not built.
+The stop ends with an `IncompleteDrainException` that names the actors (`RetainedSaveStopTest`). So that this names no actor that has moved, a plain one retains nothing at a move or a shutdown.
+`KinetraNode.acceptStore()` writes only its first core's in advance, so those of other members race with their successors.

@@ -485,6 +485,12 @@ final class NodeRuntime {
     if (drainMonitor.isDraining()) {
       failure = finalStates.write(cores, failure);
     }
+    Throwable droppedSaves = StoreEpochMonitor.findDroppedSaves(cores);
+    if (failure == null) {
+      failure = droppedSaves;
+    } else if (droppedSaves != null) {
+      LOGGER.error("{}", droppedSaves.getMessage());
+    }
     resources.closeAll();
     String address = settings.identity().address().toString();
     if (failure == null) {

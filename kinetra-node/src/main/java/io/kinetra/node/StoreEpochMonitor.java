@@ -1,16 +1,20 @@
 package io.kinetra.node;
 
+import static java.util.stream.Collectors.joining;
+
 import io.kinetra.api.FinalStatePolicy;
 import io.kinetra.core.actor.FencedStores;
 import io.kinetra.core.actor.StoreEpochLink;
 import io.kinetra.core.actor.StoreEpochLink.Refusal;
 import io.kinetra.core.model.ControlCommand;
+import io.kinetra.node.log.LogText;
 import io.kinetra.node.storage.DataDirectory;
 import io.kinetra.node.support.DaemonThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,6 +31,7 @@ final class StoreEpochMonitor {
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final String RECORD_FILE_NAME = "store_writes";
   private static final int START_TIMEOUT_SECONDS = 2;
+  private static final int MAX_LISTED_COUNT = 20;
 
   private final FencedStores stores;
   private final StoreIdCheck storeIds;
@@ -167,6 +172,26 @@ final class StoreEpochMonitor {
     } catch (Exception failure) {
       throw new IOException("cannot write the retained saves: " + failure.getMessage(), failure);
     }
+  }
+
+  /** Returns the failure of a node that stops with the retained saves of {@code cores}, or null. */
+  static @Nullable IncompleteDrainException findDroppedSaves(List<CoreRuntime> cores) {
+    List<String> actors =
+        cores.stream()
+            .map(core -> core.storeEpochs.link)
+            .filter(Objects::nonNull)
+            .flatMap(link -> link.guard.listRetainedActors().stream())
+            .toList();
+    if (actors.isEmpty()) {
+      return null;
+    }
+    return new IncompleteDrainException(
+        "the stop drops the last saves of "
+            + actors.size()
+            + (actors.size() == 1 ? " actor" : " actors")
+            + " that ended while the store was down or refused; an older database lacks them: "
+            + actors.stream().limit(MAX_LISTED_COUNT).map(LogText::quote).collect(joining(", "))
+            + (actors.size() > MAX_LISTED_COUNT ? ", and more" : ""));
   }
 
   void acceptStore(@Nullable FinalStatePolicy policy) throws IOException {

@@ -179,13 +179,26 @@ final class CheckpointSession implements ActorLocal {
 
   /** Leaves the last state of this activation, which is ending, to {@link RetainedSaves}. */
   void retainState(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    sequence++;
+    context.runEffect(StoreEffects.RETAIN, createRetainedWrite(state, wakeUp), unused -> {});
+  }
+
+  /**
+   * The same for an activation that continues. It reuses the latest write's sequence, because the
+   * store would reject that write after a higher one, and so stop the activation.
+   */
+  void retainRunningState(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    sequence = Math.max(1, sequence);
     context.runEffect(
-        StoreEffects.RETAIN,
-        new StoreEffects.MovedWrite(
-            isClaimConfirmed ? new long[0] : listSourceTokens(),
-            createWrite(state, wakeUp),
-            rewriter != null || state == null),
-        unused -> {});
+        StoreEffects.RETAIN_RUNNING, createRetainedWrite(state, wakeUp), unused -> {});
+  }
+
+  private StoreEffects.MovedWrite createRetainedWrite(
+      @Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    return new StoreEffects.MovedWrite(
+        isClaimConfirmed ? new long[0] : listSourceTokens(),
+        encodeWrite(state, wakeUp),
+        rewriter != null || state == null);
   }
 
   /** Removes the row of a name that has only been read. No call may follow. */
@@ -410,10 +423,15 @@ final class CheckpointSession implements ActorLocal {
   }
 
   private Write createWrite(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
+    sequence++;
+    return encodeWrite(state, wakeUp);
+  }
+
+  private Write encodeWrite(@Nullable StoredState state, @Nullable WakeUp wakeUp) {
     StoredState sent =
         state != null && rewriter == null ? state.withKeeperHash(restorerHash) : state;
     return new Write(
-        writer, ++sequence, sent == null ? null : addUnknownComponents(sent).toBytes(), wakeUp);
+        writer, sequence, sent == null ? null : addUnknownComponents(sent).toBytes(), wakeUp);
   }
 
   private void handleSaved(Outcome<Boolean> outcome, List<WriteCallback> callbacks) {

@@ -82,6 +82,10 @@ final class DurableActivation<S, M, R>
 
   @Override
   public void onStart(ActorContext<M, R> context, StartReason reason) {
+    if (!definition.isReplicated()) {
+      context.getLocal(StoreClaim.class, StoreClaim::new).refusalListener =
+          () -> retainRunningState(context);
+    }
     if (snapshot == null) {
       new Restore(context, reason).attempt();
       if (definition.isRestarted() && reason == StartReason.CREATED) {
@@ -207,30 +211,48 @@ final class DurableActivation<S, M, R>
     }
   }
 
-  /** The state is written only if an acceptance follows, so it doubts its senders already. */
   private void retainStateInDoubt(ActorContext<M, R> context) {
     StoreClaim claim = context.getLocal(StoreClaim.class, StoreClaim::new);
-    if (!claim.isSaveInDoubt
-        || (restored == null ? migratedState.length == 0 : restored.state.isUnused())) {
-      return;
-    }
-    CheckpointSession session = CheckpointSession.of(context);
     try {
-      if (restored == null) {
-        session.discardUnknownComponents();
+      StoredState state = claim.isSaveInDoubt ? encodeRetainedState(context) : null;
+      if (state != null) {
+        CheckpointSession.of(context).retainState(state, createWakeUp(context, state));
       }
-      StoredState state =
-          restored == null
-              ? StoredState.fromBytes(migratedState)
-              : Objects.requireNonNullElse(
-                  restored.writer.encodeCurrentVersion().state(), StoredState.DELETED);
-      long nowSeconds = context.getWallTime().getEpochSecond();
-      session.retainState(
-          state.withSendersInDoubt(nowSeconds, claim.epochNumber + 1),
-          createWakeUp(context, state));
     } catch (RuntimeException unwritable) {
       claim.reportDeferredFailure(context, unwritable);
     }
+  }
+
+  private void retainRunningState(ActorContext<M, R> context) {
+    try {
+      StoredState state =
+          restored != null && restored.isFailing() && !restored.writer.hasPendingVersion()
+              ? null
+              : encodeRetainedState(context);
+      if (state != null) {
+        CheckpointSession.of(context).retainRunningState(state, createWakeUp(context, state));
+      }
+    } catch (RuntimeException unwritable) {
+      // The write after the acceptance reports it.
+    }
+  }
+
+  /** The state is written only if an acceptance follows, so it doubts its senders already. */
+  private @Nullable StoredState encodeRetainedState(ActorContext<M, R> context) {
+    if (restored == null ? migratedState.length == 0 : restored.state.isUnused()) {
+      return null;
+    }
+    if (restored == null) {
+      CheckpointSession.of(context).discardUnknownComponents();
+    }
+    StoredState state =
+        restored == null
+            ? StoredState.fromBytes(migratedState)
+            : Objects.requireNonNullElse(
+                restored.writer.encodeCurrentVersion().state(), StoredState.DELETED);
+    return state.withSendersInDoubt(
+        context.getWallTime().getEpochSecond(),
+        context.getLocal(StoreClaim.class, StoreClaim::new).epochNumber + 1);
   }
 
   private CheckpointStore.WakeUp createWakeUp(ActorContext<M, R> context, StoredState state) {

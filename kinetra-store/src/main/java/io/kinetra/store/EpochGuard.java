@@ -37,6 +37,10 @@ final class EpochGuard implements StoreEpochLink.Guard {
   /** Enough to adopt an epoch, raise it, adopt that, and lose some races. */
   private static final int MAX_STEP_COUNT = 8;
 
+  /** For each core, so that a refusal does not exhaust the heap. */
+  private static final long MAX_RUNNING_SAVE_BYTES =
+      Runtime.getRuntime().maxMemory() / 8 / Runtime.getRuntime().availableProcessors();
+
   /** On whose behalf the epochs are compared. */
   private enum Purpose {
     /** Returns at once if only an inspection can take the next step. */
@@ -56,7 +60,11 @@ final class EpochGuard implements StoreEpochLink.Guard {
   final StoreEpochLink link = new StoreEpochLink(this);
   private final CheckpointStore store;
   private final CheckpointEpochTable defaultTable;
-  private final RetainedSaves retainedSaves = new RetainedSaves();
+  private final RetainedSaves retainedSaves = new RetainedSaves(Long.MAX_VALUE);
+
+  /** Second copies of running actors' states, which are written only before an acceptance. */
+  private final RetainedSaves runningSaves = new RetainedSaves(MAX_RUNNING_SAVE_BYTES);
+
   private volatile EpochTable table;
   private volatile @Nullable Activation activation;
   private volatile StoreEpochLink.@Nullable Refusal refusal;
@@ -127,9 +135,28 @@ final class EpochGuard implements StoreEpochLink.Guard {
     }
   }
 
+  void retainRunningSaves(List<StoreEffects.MovedWrite> saves) {
+    if (refusal != null && !isTakenOver) {
+      runningSaves.addSaves(saves, /* epochNumber= */ 0);
+    }
+  }
+
   @Override
   public void writeRetainedSaves() throws Exception {
-    List<RetainedSaves.Entry> entries = retainedSaves.listEntries();
+    writeToRefusedStore(retainedSaves.listEntries());
+    List<RetainedSaves.Entry> entries = runningSaves.listEntries();
+    writeToRefusedStore(entries);
+    runningSaves.removeEntries(entries);
+  }
+
+  @Override
+  public List<String> listRetainedActors() {
+    return retainedSaves.listEntries().stream()
+        .map(entry -> String.join("/", entry.getKey()))
+        .toList();
+  }
+
+  private void writeToRefusedStore(List<RetainedSaves.Entry> entries) throws Exception {
     if (entries.isEmpty() || detectTakeover() || refusal == null) {
       return;
     }
@@ -387,6 +414,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
 
   private StoreEpoch confirmEpoch(StoreMembership membership, StoreEpoch epoch) {
     refusal = null;
+    runningSaves.removeEntries(runningSaves.listEntries());
     isTakenOver = false;
     wasVerified = true;
     table.setRefused(false);
@@ -419,6 +447,7 @@ final class EpochGuard implements StoreEpochLink.Guard {
     if (reason.isTakeover() && !isTakenOver) {
       isTakenOver = true;
       retainedSaves.removeEntries(retainedSaves.listEntries());
+      runningSaves.removeEntries(runningSaves.listEntries());
       acceptance = new Acceptance(0, 0, acceptance.takeoverCount() + 1, DecidedEpochs.NONE);
     }
     return new StoreFailure(reason.getPredicate());

@@ -9,13 +9,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The states of activations that have ended while the store was down or refused, and that may be
- * the only copies of their saves. Each is a write under its activation's claim, so the store
+ * The states of activations that have ended or run while the store was down or refused, and that
+ * may be the only copies of their saves. Each is a write under its activation's claim, so the store
  * rejects it after any successor's.
  */
 final class RetainedSaves {
   private static final int MAX_BATCH_COUNT = 256;
   private static final int MAX_BATCH_BYTES = 8 << 20;
+  private static final int ENTRY_OVERHEAD_BYTES = 384;
 
   /** {@code epochNumber} is the store's epoch when the activation ended. */
   record Entry(MovedWrite save, long epochNumber) {
@@ -23,21 +24,36 @@ final class RetainedSaves {
       return save.write().writer();
     }
 
-    private List<String> getKey() {
+    private long countBytes() {
+      byte[] state = save.write().state();
+      return ENTRY_OVERHEAD_BYTES + (state == null ? 0L : state.length);
+    }
+
+    List<String> getKey() {
       return List.of(getWriter().kind(), getWriter().name());
     }
   }
 
   private final Map<List<String>, Entry> entries = new LinkedHashMap<>(0);
+  private final long maxBytes;
+  private long retainedBytes;
+
+  /** A save that would exceed {@code maxBytes} is left out. */
+  RetainedSaves(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
 
   synchronized void addSaves(List<MovedWrite> saves, long epochNumber) {
     for (MovedWrite save : saves) {
       Entry entry = new Entry(save, epochNumber);
-      entries.merge(
-          entry.getKey(),
-          entry,
-          (kept, added) ->
-              kept.getWriter().fencingToken() > added.getWriter().fencingToken() ? kept : added);
+      Entry kept = entries.get(entry.getKey());
+      long addedBytes = entry.countBytes() - (kept == null ? 0 : kept.countBytes());
+      if (retainedBytes + addedBytes <= maxBytes
+          && (kept == null
+              || kept.getWriter().fencingToken() <= entry.getWriter().fencingToken())) {
+        entries.put(entry.getKey(), entry);
+        retainedBytes += addedBytes;
+      }
     }
   }
 
@@ -46,7 +62,9 @@ final class RetainedSaves {
   }
 
   synchronized void removeEntries(List<Entry> removed) {
-    removed.forEach(entry -> entries.remove(entry.getKey(), entry));
+    for (Entry entry : removed) {
+      retainedBytes -= entries.remove(entry.getKey(), entry) ? entry.countBytes() : 0;
+    }
   }
 
   /** Writes those of {@code selected} that have ended before the epoch {@code acceptedNumber}. */

@@ -2,6 +2,7 @@ package io.kinetra.store;
 
 import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorLocal;
+import io.kinetra.api.StopReason;
 import io.kinetra.core.actor.Activation;
 import io.kinetra.core.actor.SessionKeeper;
 import io.kinetra.core.actor.StoreClaim;
@@ -43,6 +44,7 @@ final class SavedCheckpoint implements ActorLocal {
         && !(activation.getActor() instanceof SessionKeeper)) {
       claim.acceptanceListener = isCertain -> handleAcceptance();
       claim.doubtListener = this::markInDoubt;
+      claim.refusalListener = this::retainRunningState;
       decodeState(session.getMovedCheckpoint());
       isMoved = state != null;
       claim.isSaveInDoubt |= isMoved;
@@ -120,6 +122,12 @@ final class SavedCheckpoint implements ActorLocal {
     session.setMovedCheckpoint(encodeState());
   }
 
+  private void retainRunningState() {
+    if (state != null) {
+      session.retainRunningState(state.get(), null);
+    }
+  }
+
   private void handleAcceptance() {
     isRepeatDue = true;
     repeatIfDue();
@@ -147,6 +155,9 @@ final class SavedCheckpoint implements ActorLocal {
 
   @Override
   public void onStop() {
+    if (claim.stopReason == StopReason.MIGRATED || claim.stopReason == StopReason.SHUTDOWN) {
+      return; // The claim takes the state along, or the node ends too.
+    }
     if ((claim.isSaveInDoubt || isRepeatDue) && state != null) {
       session.retainState(state.get(), null);
     }

@@ -69,6 +69,15 @@ final class StoreEffects {
           1,
           LOAD_AND_SAVE.timeout());
 
+  /** The same for an activation that continues. */
+  static final Effect<MovedWrite, Boolean> RETAIN_RUNNING =
+      new Effect<>(
+          Call.RETAIN_EFFECT_NAME + "_running",
+          RETAIN.inputCodec(),
+          Codecs.BOOLEAN,
+          1,
+          RETAIN.timeout());
+
   record TakenWakeUps(List<String> names, long leaseEndMillis) {}
 
   static final Effect<CheckpointStore.Poll, TakenWakeUps> TAKE_WAKE_UPS =
@@ -121,6 +130,12 @@ final class StoreEffects {
             RETAIN,
             saves -> {
               guard.retainSaves(saves);
+              return Collections.nCopies(saves.size(), true);
+            })
+        .addBatchEffect(
+            RETAIN_RUNNING,
+            saves -> {
+              guard.retainRunningSaves(saves);
               return Collections.nCopies(saves.size(), true);
             })
         .addEffect(

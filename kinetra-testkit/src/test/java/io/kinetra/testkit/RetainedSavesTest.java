@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saves that only the memory of a running node still has when an older database is accepted. */
 class RetainedSavesTest extends AcceptanceFixture {
@@ -111,6 +113,70 @@ class RetainedSavesTest extends AcceptanceFixture {
     evictAndReadmitHost();
 
     assertThat(acceptAndReadAll()).containsOnly(15L);
+  }
+
+  @ParameterizedTest(name = "isPlain={0}, isDrained={1}")
+  @CsvSource({"true, false", "true, true", "false, true"})
+  void keepsTheSavesOfAHostThatCrashesJustAfterTheAcceptance(boolean isPlain, boolean isDrained)
+      throws Exception {
+    startCluster(isPlain);
+    refuseStandby();
+    if (isDrained) {
+      drainHost(1);
+      cluster.restart(1);
+    }
+    runSeconds(isDrained ? 25 : 1);
+
+    store.acceptStore(cluster);
+    cluster.crash(2);
+    runSeconds(10);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K13: the acceptance does not wait until the nodes have collected the running states",
+      withExceptions = AssertionError.class)
+  void keepsTheSavesOfAHostThatCrashesAfterAnImmediateAcceptance() throws Exception {
+    startCluster(/* isPlain= */ false);
+    failPrimary();
+    store.promoteStandby();
+
+    store.acceptStore(cluster);
+    cluster.crash(2);
+    runSeconds(10);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a drain passes the retained saves to no other node, and only reports them",
+      withExceptions = AssertionError.class)
+  void keepsTheRetainedSavesOfAHostThatStopsBeforeTheAcceptance() throws Exception {
+    startCluster(/* isPlain= */ false);
+    refuseStandby();
+    evictAndReadmitHost();
+
+    drainHost(2);
+
+    assertThat(acceptAndReadAll()).containsOnly(15L);
+  }
+
+  @Test
+  void stopsNoActorWhoseWriteIsPendingAtTheAcceptance() throws Exception {
+    startCluster(/* isPlain= */ false);
+    failPrimary();
+    Outcome.Ok<?> before = (Outcome.Ok<?>) cluster.ask(0, kind.getRef("w0"), READ);
+    cluster.execute(0, system -> system.tell(kind.getRef("w0"), 1L));
+
+    acceptStandby();
+    runSeconds(5);
+
+    Outcome.Ok<Long> after = (Outcome.Ok<Long>) cluster.ask(0, kind.getRef("w0"), READ);
+    assertThat(after.value()).isEqualTo(16);
+    assertThat(after.fencingToken()).isEqualTo(before.fencingToken());
   }
 
   /** The states that the drain has moved are not restored yet when the recovery ends them. */

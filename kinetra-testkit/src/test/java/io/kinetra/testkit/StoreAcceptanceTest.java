@@ -159,6 +159,18 @@ class StoreAcceptanceTest extends AcceptanceFixture {
     assertThat(askAll(READ)).containsOnly(15L);
   }
 
+  @Test
+  void keepsTheSavesOfAHostThatCrashesBeforeItHasSavedAgain() throws Exception {
+    startCluster(3);
+    failPrimary();
+
+    acceptStandby();
+    cluster.crash(2);
+    runSeconds(10);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
   /** Only the former primary and the failed host had these saves, or any trace of them. */
   @Test
   void servesNoOlderStateOfACrashedHostUntilTheOperatorGivesUpItsSaves() throws Exception {

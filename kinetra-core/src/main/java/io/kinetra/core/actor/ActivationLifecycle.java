@@ -177,6 +177,9 @@ final class ActivationLifecycle {
       activation.extras.claim.startStopWaiter(activation, reason, state, cause);
       return;
     }
+    if (activation.extras != null && activation.extras.claim != null) {
+      activation.extras.claim.stopReason = reason;
+    }
     for (int index = 0;
         activation.extras != null && index < activation.extras.locals.size();
         index++) {

@@ -145,12 +145,14 @@ public abstract class Input {
       /** A member of release 0.4.0 has reported an epoch, which may be an acceptance. */
       POSSIBLE_ACCEPTANCE,
       /** An acceptance may follow, and the activation is about to be asked to move. */
-      DOUBT
+      DOUBT,
+      /** The node refuses its database, which an operator may accept. */
+      REFUSAL
     }
 
     public final Cause cause;
 
-    /** For {@link Cause#ACCEPTANCE}, the store's epoch that has begun with it, and else 0. */
+    /** The store's epoch that has begun with an acceptance or precedes a refusal, and else 0. */
     public final long acceptedNumber;
 
     private final Consumer<ActorContext<?, ?>> sessionOpener;
@@ -177,6 +179,7 @@ public abstract class Input {
         case ACCEPTANCE, POSSIBLE_ACCEPTANCE ->
             claim.acceptanceListener.accept(cause == Cause.ACCEPTANCE);
         case DOUBT -> claim.doubtListener.run();
+        case REFUSAL -> claim.refusalListener.run();
       }
     }
   }

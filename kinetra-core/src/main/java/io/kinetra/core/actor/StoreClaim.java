@@ -60,6 +60,9 @@ public final class StoreClaim implements ActorLocal {
   /** Runs before a request to move while the store is down or refused. */
   public Runnable doubtListener = () -> {};
 
+  /** Runs at intervals while the node refuses its database. */
+  public Runnable refusalListener = () -> {};
+
   /** Whether a move takes the state along even if it is saved. The next save resets it. */
   public boolean isSaveInDoubt;
 
@@ -74,6 +77,9 @@ public final class StoreClaim implements ActorLocal {
 
   /** The state that moves, if the stop callback has changed it since it was saved. */
   public byte @Nullable [] finalState;
+
+  /** Null until the activation ends. */
+  public @Nullable StopReason stopReason;
 
   /** Why a stop for a drain has lost changes, if it has. */
   public @Nullable String loss;

@@ -32,10 +32,14 @@ public final class StoreEpochLink {
     void acceptStore(@Nullable FinalStatePolicy policy) throws Exception;
 
     /**
-     * Precedes an acceptance. Writes the states of activations that have ended during the outage to
-     * the refused database, where no successor can have claimed their names yet.
+     * Precedes an acceptance. Writes the states of running activations, and of those that have
+     * ended during the outage, to the refused database, where no successor can have claimed their
+     * names yet.
      */
     void writeRetainedSaves() throws Exception;
+
+    /** Returns {@code kind/name} of each ended activation whose saves the store may still lack. */
+    List<String> listRetainedActors();
 
     /** Keeps the node able to tell whether the store has gone back. Call it once a second. */
     void renewRecord() throws Exception;

@@ -172,6 +172,11 @@ public final class AcceptanceTracker extends DataComponent {
     return isTakeoverReported || (guard != null && guard.isTakenOver());
   }
 
+  /** Returns whether the node refuses a database that no other cluster or recovery has. */
+  public boolean isStoreRefused() {
+    return guard != null && guard.findRefusal() != null && !isTakenOver();
+  }
+
   /**
    * Returns whether the store is down or refused, or has an epoch that this node has yet to read.
    * An acceptance may then follow or have happened, so memory may hold the only copy of a save.

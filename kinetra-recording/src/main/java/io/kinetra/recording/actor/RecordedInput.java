@@ -52,7 +52,8 @@ public record RecordedInput(
     STAMPED,
     STORE_ACCEPTED,
     SAVES_IN_DOUBT,
-    STORE_POSSIBLY_ACCEPTED;
+    STORE_POSSIBLY_ACCEPTED,
+    STORE_REFUSED;
 
     boolean isCallback() {
       return this == RESULT || this == EXPIRY || this == WATCH_CHANGE || this == UPDATE;
@@ -146,6 +147,8 @@ public record RecordedInput(
       case STORE_POSSIBLY_ACCEPTED ->
           new ClaimCheck(ClaimCheck.Cause.POSSIBLE_ACCEPTANCE, stores::openSession);
       case SAVES_IN_DOUBT -> new ClaimCheck(ClaimCheck.Cause.DOUBT, stores::openSession);
+      case STORE_REFUSED ->
+          new ClaimCheck(ClaimCheck.Cause.REFUSAL, body.readVarLong(), stores::openSession);
       case HAND_OVER -> null;
       case RESULT, EXPIRY, WATCH_CHANGE, UPDATE ->
           toCallback(handles.findObject(body.readVarLong()), handles);
@@ -221,6 +224,7 @@ public record RecordedInput(
         case ACCEPTANCE -> Type.STORE_ACCEPTED;
         case POSSIBLE_ACCEPTANCE -> Type.STORE_POSSIBLY_ACCEPTED;
         case DOUBT -> Type.SAVES_IN_DOUBT;
+        case REFUSAL -> Type.STORE_REFUSED;
       };
     }
     return input instanceof Input.Resume ? Type.RESUME : Type.HAND_OVER;
@@ -262,7 +266,7 @@ public record RecordedInput(
       if (start.arrival != null) {
         start.arrival.write(writer);
       }
-    } else if (type == Type.STORE_ACCEPTED) {
+    } else if (type == Type.STORE_ACCEPTED || type == Type.STORE_REFUSED) {
       writer.writeVarLong(((ClaimCheck) input).acceptedNumber);
     } else if (input instanceof Input.Stop stop) {
       writeOwner(writer.writeString(stop.reason.name()), stop.winner);

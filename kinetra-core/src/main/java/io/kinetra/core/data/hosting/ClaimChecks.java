@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When the {@link AcceptanceTracker} finds an acceptance, a round lets the actors save again.
  * Any input is preceded by that, since a timer or a move could otherwise end the actor as saved.
+ * While the database is refused, rounds collect the states that are written before an acceptance.
  */
 final class ClaimChecks extends DataComponent {
   /** A forgotten address costs one needless check. */
@@ -75,7 +76,7 @@ final class ClaimChecks extends DataComponent {
   /** The actors that have been told of the doubt before an input since the last step. */
   private final ObjectLinkedOpenHashSet<ActorKey> doubtingKeys = new ObjectLinkedOpenHashSet<>(0);
 
-  /** That of the running round. Unless it is periodic, each check precedes the next message. */
+  /** That of the running round. See {@link #isRoundUrgent}. */
   private Cause cause = Cause.PERIOD;
 
   private int takeoverCount;
@@ -145,6 +146,22 @@ final class ClaimChecks extends DataComponent {
     if (mailboxes.doubtListener == null && areSavesInDoubt()) {
       mailboxes.doubtListener = this::reportDoubtBeforeInput;
     }
+    if (mailboxes.doubtListener != null && isRefusalRoundDue()) {
+      startRound(Cause.REFUSAL);
+    }
+  }
+
+  /** Each further round covers the actors that have moved here. */
+  private boolean isRefusalRoundDue() {
+    return acceptances.isStoreRefused()
+        && !isAcceptanceDue
+        && (cause == Cause.PERIOD || isRoundComplete())
+        && (cause != Cause.REFUSAL || time.getNowNanos() >= nextRoundNanos);
+  }
+
+  /** Returns whether each check of the running round precedes its actor's next message. */
+  private boolean isRoundUrgent() {
+    return cause != Cause.PERIOD && cause != Cause.REFUSAL;
   }
 
   /** The input's callback may throw, and so end the only copy of a save. */
@@ -188,7 +205,7 @@ final class ClaimChecks extends DataComponent {
   private void startRound(Cause newCause) {
     isAcceptanceDue |= newCause == Cause.MERGE && cause == Cause.ACCEPTANCE && !isRoundComplete();
     cause = newCause;
-    if (cause != Cause.PERIOD) {
+    if (isRoundUrgent()) {
       mailboxes.messageListener = this::checkBeforeMessage;
       mailboxes.spillBatches();
     }
@@ -197,7 +214,7 @@ final class ClaimChecks extends DataComponent {
     isCheckedByName.clear();
     uncheckedKeys.clear();
     // Until the scan has reached an actor, its mailbox may hold a message without a check.
-    mailboxes.turnListener = cause != Cause.PERIOD ? this::checkBeforeMessage : null;
+    mailboxes.turnListener = isRoundUrgent() ? this::checkBeforeMessage : null;
     scan.restart();
     scanTask.start();
   }
@@ -220,7 +237,7 @@ final class ClaimChecks extends DataComponent {
   }
 
   private void checkBeforeMessage(HostedActor actor) {
-    if (cause != Cause.PERIOD) {
+    if (isRoundUrgent()) {
       Boolean isChecked = isCheckedByName.get(actor.getKey());
       if (isChecked == null ? scanTask.isRunning() : !isChecked) {
         isCheckedByName.put(actor.getKey(), true);
@@ -230,7 +247,10 @@ final class ClaimChecks extends DataComponent {
   }
 
   private boolean isRoundDue() {
-    return isEnabled && isRoundComplete() && time.getNowNanos() >= nextRoundNanos;
+    return isEnabled
+        && !acceptances.isStoreRefused()
+        && isRoundComplete()
+        && time.getNowNanos() >= nextRoundNanos;
   }
 
   private boolean isRoundComplete() {
@@ -246,6 +266,10 @@ final class ClaimChecks extends DataComponent {
       startRound(Cause.MERGE);
     } else if (isAcceptanceDue) {
       handleAcceptance(isAcceptanceCertain);
+    }
+    if (cause == Cause.REFUSAL && !acceptances.isStoreRefused()) {
+      cause = Cause.PERIOD; // The rest of its round has no use.
+      uncheckedKeys.clear();
     }
     doubtingKeys.clear();
     doubtingKeys.trim();
@@ -279,7 +303,12 @@ final class ClaimChecks extends DataComponent {
     if (actor != null && !actor.isEnded() && actor.activation.hasStoreClaim()) {
       boolean isGuess = cause == Cause.ACCEPTANCE && !isAcceptanceCertain;
       Cause actorCause = isGuess ? Cause.POSSIBLE_ACCEPTANCE : cause;
-      long number = actorCause == Cause.ACCEPTANCE ? acceptances.getReadAcceptedNumber() : 0;
+      long number =
+          switch (actorCause) {
+            case ACCEPTANCE -> acceptances.getReadAcceptedNumber();
+            case REFUSAL -> acceptances.getEpochNumber();
+            default -> 0;
+          };
       mailboxes.addFirst(actor, new Input.ClaimCheck(actorCause, number, stores::openSession));
     }
   }

@@ -243,7 +243,7 @@ public final class StoreForwarder extends DataComponent {
         && catalog.fencedStores.hasCheckpoints()
         && !effectName.equals(PROBE_NAME)
         // These can succeed without a call to the store.
-        && !effectName.equals(Call.RETAIN_EFFECT_NAME)
+        && !effectName.startsWith(Call.RETAIN_EFFECT_NAME)
         && !effectName.equals(Call.RELEASE_EFFECT_NAME)
         && (catalog.fencedStores.hasWakeUps() || !effectName.equals(POLL_NAME));
   }
