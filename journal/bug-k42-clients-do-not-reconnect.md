@@ -15,7 +15,7 @@
 **Cost.** After a time in which all packets were dropped, an attempt on a dead gateway takes up to 12 s instead of 3 s. A token service that takes over four request timeouts (20 s) never succeeds.
 
 **Java.** `java.net.http` uses only a name's first address, and takes no address beside the URL. After a failed attempt, `HostAddresses` therefore alternates the URL with one that names each further address,
-and keeps whichever has opened. `NamedHostContext` makes TLS request and verify the name there. Setting only the server name would not do: the JDK then also accepts a certificate for the address.
+and keeps whichever has sent a `WELCOME`. `NamedHostContext` makes TLS request and verify the name there. Setting only the server name would not do: the JDK then also accepts a certificate for the address.
 A dead address costs one attempt's timeout. The `Host` header of those attempts has the address, so a proxy that routes by it is still reached only at the first. `HostAddressesTest` and `addresses.test.js` test it.
 
 **C# with `configure`.** The connector now applies the action's validation of certificates, client certificates and headers, so it also serves such clients, on .NET and on Mono. Headers have no public getter, so it reads them

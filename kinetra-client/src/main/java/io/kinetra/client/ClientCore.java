@@ -255,6 +255,7 @@ final class ClientCore {
     if (frame instanceof GatewayFrame.Goodbye goodbye) {
       handleGoodbye(goodbye);
     } else if (frame instanceof GatewayFrame.Welcome first && welcome == null) {
+      source.noteWelcome();
       handleWelcome(first);
     } else if (frame instanceof GatewayFrame.Ping ping && welcome != null) {
       handlePing(source, ping, welcome);

@@ -38,6 +38,7 @@ final class JdkSocket implements Socket, WebSocket.Listener {
 
   private final Executor executor;
   private final Events events;
+  private final Runnable onWelcome;
   private final Parts messageParts = new Parts();
   private final Queue<byte[]> queuedFrames = new ArrayDeque<>();
   private @Nullable WebSocket openSocket;
@@ -45,7 +46,8 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   private boolean isSending;
   private volatile boolean isAborted;
 
-  private JdkSocket(Executor executor, Events events) {
+  private JdkSocket(Executor executor, Events events, Runnable onWelcome) {
+    this.onWelcome = onWelcome;
     this.executor = executor;
     this.events = events;
   }
@@ -56,8 +58,9 @@ final class JdkSocket implements Socket, WebSocket.Listener {
 
   static JdkSocket openSocket(
       HostAddresses addresses, URI url, Duration timeout, Executor executor, Events events) {
-    JdkSocket socket = new JdkSocket(executor, events);
     int attemptIndex = addresses.beginAttempt(url);
+    JdkSocket socket =
+        new JdkSocket(executor, events, () -> addresses.keepAddress(url, attemptIndex));
     CompletableFuture.supplyAsync(() -> addresses.findTarget(url, attemptIndex), executor)
         .thenComposeAsync(
             target ->
@@ -70,9 +73,6 @@ final class JdkSocket implements Socket, WebSocket.Listener {
         .whenCompleteAsync(
             (webSocket, failure) -> {
               if (failure == null) {
-                if (!socket.isAborted) {
-                  addresses.keepAddress(url, attemptIndex);
-                }
                 socket.handleOpened(webSocket);
               } else {
                 if (failure.getCause() instanceof WebSocketHandshakeException) {
@@ -100,6 +100,11 @@ final class JdkSocket implements Socket, WebSocket.Listener {
   @Override
   public synchronized long getQueuedSize() {
     return queuedSize;
+  }
+
+  @Override
+  public void noteWelcome() {
+    onWelcome.run();
   }
 
   @Override

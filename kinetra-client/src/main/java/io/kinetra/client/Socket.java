@@ -9,6 +9,9 @@ interface Socket {
   /** Returns the number of bytes that wait to be sent. */
   long getQueuedSize();
 
+  /** Runs when the gateway has sent its WELCOME, which one that is not ready never does. */
+  void noteWelcome();
+
   /** Ends the socket at once. */
   void abort();
 }

@@ -33,6 +33,12 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
     final List<ClientFrame> frames = new ArrayList<>();
     long queuedSize;
     boolean isAborted;
+    boolean isWelcomed;
+
+    @Override
+    public void noteWelcome() {
+      isWelcomed = true;
+    }
 
     @Override
     public void sendFrame(ClientFrame frame) {
@@ -106,6 +112,16 @@ class ClientCoreTest implements ClientCore.Environment, ClientListener {
     core.sendRequest(
         new Requests.Request(
             ClientFrame.Operation.CALL, actor, "m", new byte[0], null, addMessage()));
+  }
+
+  @Test
+  void notesAWelcomeButNoUpgrade() {
+    advanceTime(200, false);
+    core.handleOpen(socket);
+    assertThat(socket.isWelcomed).isFalse();
+
+    core.handleMessage(socket, FrameOutput.encodeFrames(WELCOME));
+    assertThat(socket.isWelcomed).isTrue();
   }
 
   @Test

@@ -3,7 +3,9 @@ package io.kinetra.client;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
@@ -15,8 +17,13 @@ import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Stream;
 import javax.net.ssl.ExtendedSSLSession;
 import javax.net.ssl.KeyManagerFactory;
@@ -68,6 +75,63 @@ class HostAddressesTest {
     assertThat(listNextHosts(addresses, 1)).containsExactly("game.test");
     addresses.noteRefusal(URL, 2);
     assertThat(listNextHosts(addresses, 1)).containsExactly("game.test");
+  }
+
+  @Test
+  void keepsAnAddressOnlyAfterAWelcome() throws Exception {
+    HostAddresses addresses = createAddresses(HttpClient.newBuilder());
+    CompletableFuture<Socket> opening = new CompletableFuture<>();
+    JdkSocket.Events events =
+        new JdkSocket.Events() {
+          @Override
+          public void onOpen(Socket socket) {
+            opening.complete(socket);
+          }
+
+          @Override
+          public void onMessage(Socket socket, byte[] message) {}
+
+          @Override
+          public void onClose(Socket socket, String cause) {
+            opening.completeExceptionally(new IOException(cause));
+          }
+        };
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      URI url = URI.create("ws://game.test:" + server.getLocalPort() + "/");
+      addresses.keepAddress(url, 1);
+      Socket socket =
+          JdkSocket.openSocket(
+              addresses, url, Duration.ofMinutes(2), ForkJoinPool.commonPool(), events);
+      try (java.net.Socket connection = server.accept()) {
+        acceptUpgrade(connection);
+        opening.get();
+        assertThat(addresses.beginAttempt(url)).isEqualTo(2);
+
+        socket.noteWelcome();
+        assertThat(addresses.beginAttempt(url)).isEqualTo(1);
+      } finally {
+        socket.abort();
+      }
+    }
+  }
+
+  private static void acceptUpgrade(java.net.Socket connection) throws Exception {
+    String prefix = "Sec-WebSocket-Key: ";
+    String key =
+        new BufferedReader(new InputStreamReader(connection.getInputStream(), US_ASCII))
+            .lines()
+            .filter(line -> line.startsWith(prefix))
+            .findFirst()
+            .orElseThrow()
+            .substring(prefix.length());
+    byte[] hash =
+        MessageDigest.getInstance("SHA-1")
+            .digest((key + "258EAFA5-E914-47DA-95CA-C5AB0DC85B11").getBytes(US_ASCII));
+    String response =
+        "HTTP/1.1 101 \r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Accept: "
+            + Base64.getEncoder().encodeToString(hash)
+            + "\r\n\r\n";
+    connection.getOutputStream().write(response.getBytes(US_ASCII));
   }
 
   @Test
