@@ -15,6 +15,6 @@ states that a node has stopped for good; it is a `Confirm`, so no format changes
 **Test.** `RevocationOutageTest.answersNoRevocationThatAGatewayOnAnotherSideLacks`, which was an expected failure, and the five cases named `...UnderAvailable...`.
 
 **Cost.** Only under `available`. After a gateway's machine is lost, no revocation is answered until a node joins at its address, or an operator forgets it. The same holds for a killed process if
-another address takes its slot before a revocation or a new gateway has noticed its end. A gateway that joins during a database outage serves no player until that ends.
+another address takes its slot before [a gateway has noticed its end](bug-revocations-await-ended-gateway.md). A gateway that joins during a database outage serves no player until that ends.
 
 **Rejected.** A lease from the store would stop all players in a database outage, and the two activations would fence each other's waiting replies. Stopping the gateways of the smaller side is the `exclusive` policy.

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Keeps the {@link Revocations}, and answers each once all gateways have confirmed it. A host that
@@ -40,6 +41,9 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
 
   /** A reply that is owed delays a move of this actor. */
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** While a gateway is overdue, the failure that names it must precede the default timeout. */
+  private static final Duration OVERDUE_CONFIRMATION_TIMEOUT = Duration.ofSeconds(1);
 
   /** A restored database may lack the reservations of some activations. */
   private static final long SKIPPED_VERSION_COUNT = 1L << 28;
@@ -68,6 +72,9 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
   private Cancellable saveTimer = () -> {};
   private long publishedVersion;
   private long savedVersion;
+
+  /** The highest saved version whose reply has failed. A gateway that lacks it is overdue. */
+  private long overdueVersion;
 
   /** False while a gateway that only an earlier activation knew may still serve players. */
   private boolean knowsAllGateways;
@@ -185,7 +192,11 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     saveUntilDurable(context);
     context.publish(new Entries(added.version(), List.of(added), List.of()));
     if (reply.isRequest()) {
-      Cancellable timer = context.schedule(CONFIRMATION_TIMEOUT, () -> failOldestReply(context));
+      Duration timeout =
+          listLaggingGateways(state, overdueVersion).isEmpty()
+              ? CONFIRMATION_TIMEOUT
+              : OVERDUE_CONFIRMATION_TIMEOUT;
+      Cancellable timer = context.schedule(timeout, () -> failReplies(context, added.version()));
       pendingReplies.add(new PendingReply(added.version(), reply, timer));
       sendConfirmedReplies(context.getState());
     }
@@ -216,12 +227,15 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     Entries state = context.getState();
     boolean isNew = !state.gateways().contains(confirm.gateway());
     confirmedVersions.put(confirm.gateway(), confirm.version());
-    if (isNew || confirm.endedGateways().stream().anyMatch(state.gateways()::contains)) {
+    Set<GatewayId> endedIds = Set.copyOf(confirm.endedGateways());
+    Predicate<GatewayId> hasEnded =
+        gateway -> endedIds.contains(gateway) || endedIds.contains(gateway.withAnyInstance());
+    if (isNew || (!endedIds.isEmpty() && state.gateways().stream().anyMatch(hasEnded))) {
       List<GatewayId> gateways = new ArrayList<>(state.gateways());
       if (isNew) {
         gateways.add(confirm.gateway());
       }
-      gateways.removeAll(confirm.endedGateways());
+      gateways.removeIf(hasEnded);
       if (confirm.gateway().generation() == Revocations.ANY_GENERATION) {
         gateways.removeIf(gateway -> gateway.nodeAddress().equals(confirm.gateway().nodeAddress()));
       }
@@ -281,8 +295,18 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     }
   }
 
+  private void failReplies(DurableContext<Entries, Command, Entries> context, long lastVersion) {
+    while (!pendingReplies.isEmpty() && pendingReplies.element().version() <= lastVersion) {
+      failOldestReply(context);
+    }
+  }
+
   private void failOldestReply(DurableContext<Entries, Command, Entries> context) {
     PendingReply pending = pendingReplies.remove();
+    pending.timer().cancel();
+    if (pending.version() <= savedVersion) {
+      overdueVersion = pending.version();
+    }
     List<GatewayId> gateways = listLaggingGateways(context.getState(), pending.version());
     pending
         .reply()

@@ -47,6 +47,9 @@ public final class Revocations {
   /** In a {@link Confirm}, it ends every gateway of its address. No member has it. */
   static final int ANY_GENERATION = 0;
 
+  /** In the ended gateways of a {@link Confirm}, it matches every gateway of its member. */
+  public static final long ANY_INSTANCE = 0;
+
   private static final int ENTRY_OVERHEAD = 32;
 
   /** Shows a node's gateway that it must follow the revocations. */
@@ -73,7 +76,7 @@ public final class Revocations {
    */
   public static Command createForgetGateway(String nodeAddress) {
     GatewayId id =
-        new GatewayId(NodeAddress.parse(nodeAddress).toString(), ANY_GENERATION, /* instance= */ 0);
+        new GatewayId(NodeAddress.parse(nodeAddress).toString(), ANY_GENERATION, ANY_INSTANCE);
     return new Confirm(id, 0, List.of(id));
   }
 
@@ -143,7 +146,12 @@ public final class Revocations {
       implements Command {}
 
   /** One gateway while its node is one member; {@code instance} is random. */
-  public record GatewayId(String nodeAddress, int generation, long instance) {}
+  public record GatewayId(String nodeAddress, int generation, long instance) {
+    /** Returns the id that matches every gateway of this one's member. */
+    public GatewayId withAnyInstance() {
+      return new GatewayId(nodeAddress, generation, ANY_INSTANCE);
+    }
+  }
 
   /** A revocation, and the version that has added it. */
   public record Entry(long version, Instant time, Revocation revocation) {

@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Revocations beside an outage of the store, and beside many others. */
 class RevocationOutageTest {
@@ -254,6 +255,52 @@ class RevocationOutageTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersUnderAvailableAfterAnotherAddressHasTakenTheSlot(boolean isKill) {
+    try (SimulatedCluster cluster = startAvailableClusterWithoutGateways(1)) {
+      int slot = cluster.getProcess(0).getClusterState().selfSlot();
+      int spare = 3;
+      startFollower(cluster, 1);
+      startFollower(cluster, 0);
+      (isKill ? cluster.kill(0) : cluster.leave(0)).runFor(TIMEOUT);
+      cluster.restart(spare).runFor(TIMEOUT);
+      assertThat(cluster.getProcess(spare).getClusterState().selfSlot()).isEqualTo(slot);
+
+      repeatUntilAnswered(cluster);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a gateway records an exit before another address takes the slot",
+      withExceptions = AssertionError.class)
+  void answersUnderAvailableAfterTheOnlyGatewayWasKilledAndReplaced() {
+    try (SimulatedCluster cluster = startAvailableClusterWithoutGateways(1)) {
+      startFollower(cluster, 0);
+      cluster.kill(0).runFor(TIMEOUT).restart(3).runFor(TIMEOUT);
+      createFollower(cluster, 3);
+
+      repeatUntilAnswered(cluster);
+    }
+  }
+
+  @Test
+  void namesAMissingGatewayWithinTheDefaultTimeout() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      String address =
+          cluster.call(0, (system, callback) -> callback.accept(system.getNodeAddress()));
+      cluster.crash(0).runFor(TIMEOUT);
+      cluster.ask(1, Revocations.REF, REVOCATION);
+      cluster.runFor(TIMEOUT);
+
+      assertThat(cluster.ask(1, Revocations.REF, REVOCATION))
+          .isInstanceOf(Outcome.Unknown.class)
+          .asString()
+          .contains(address);
+    }
+  }
+
   /** Another side's activation would not wait for it. */
   @Test
   void servesUnderAvailableOnlyWithASavedRegistration() {
@@ -268,14 +315,18 @@ class RevocationOutageTest {
     }
   }
 
+  private SimulatedCluster startAvailableClusterWithoutGateways(int spareNodeCount) {
+    return SimulatedCluster.builder(1, 3)
+        .setSpareNodeCount(spareNodeCount)
+        .setConfig("ownership.policy", "available")
+        .addApplication(store)
+        .addApplication(Revocations::configure)
+        .start();
+  }
+
   /** Returns a cluster with gateways on the nodes 1 and 0. */
   private SimulatedCluster startAvailableCluster() {
-    SimulatedCluster cluster =
-        SimulatedCluster.builder(1, 3)
-            .setConfig("ownership.policy", "available")
-            .addApplication(store)
-            .addApplication(Revocations::configure)
-            .start();
+    SimulatedCluster cluster = startAvailableClusterWithoutGateways(0);
     startFollower(cluster, 1);
     startFollower(cluster, 0);
     return cluster;

@@ -11,8 +11,10 @@ import io.kinetra.events.Revocations.Entries;
 import io.kinetra.events.Revocations.GatewayId;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,8 @@ public final class RevocationFollower implements Cancellable {
   private final long instance;
   private final Cancellable follower;
   private final Cancellable retryTimer;
+  private final EndedMembers endedMembers = new EndedMembers();
+  private final CompletableFuture<Boolean> deregistration = new CompletableFuture<>();
 
   /** The id under which the actor waits for this gateway, and its version at that time. */
   private @Nullable GatewayId registeredId;
@@ -87,6 +91,7 @@ public final class RevocationFollower implements Cancellable {
             RETRY_INTERVAL,
             (skippedCount, latenessNanos) -> {
               forgetLapsedRegistration();
+              recordEndedMembers();
               isConfirmationDue |= !suspects.isEmpty() || !isCurrent();
               sendConfirmation();
             });
@@ -104,6 +109,24 @@ public final class RevocationFollower implements Cancellable {
    */
   public boolean hasLapsed(long nowNanos) {
     return nowNanos >= leaseEndNanos;
+  }
+
+  /** Completes after {@link #cancel}, once the actor no longer waits for this gateway. */
+  public CompletableFuture<?> getDeregistration() {
+    return deregistration;
+  }
+
+  private void recordEndedMembers() {
+    ClusterState state = clusterState.get();
+    if (state.canFork() && state.isMember()) {
+      endedMembers.addFromView(state.view());
+      isConfirmationDue |= !listEndedGateways().isEmpty();
+    }
+  }
+
+  private void finishDeregistration() {
+    retryTimer.cancel();
+    deregistration.complete(true);
   }
 
   private void forgetLapsedRegistration() {
@@ -131,7 +154,7 @@ public final class RevocationFollower implements Cancellable {
     }
     if (appliedVersion == NO_VERSION) {
       if (isCancelled) {
-        retryTimer.cancel();
+        finishDeregistration();
       }
       return;
     }
@@ -148,8 +171,9 @@ public final class RevocationFollower implements Cancellable {
           if (!(outcome instanceof Outcome.Ok<Entries> ok)) {
             isConfirmationDue = true;
           } else if (endedGateways.contains(id)) {
-            retryTimer.cancel();
+            finishDeregistration();
           } else {
+            endedMembers.markReported(endedGateways);
             handleReply(id, ok.value(), sendNanos);
           }
         });
@@ -183,19 +207,20 @@ public final class RevocationFollower implements Cancellable {
     }
   }
 
-  /** Returns the suspects whose member has left the view, and whose lease has certainly expired. */
+  /** Returns the suspects and the unreported members that can no longer serve a player. */
   private List<GatewayId> listEndedGateways() {
     ClusterState state = clusterState.get();
     if (!state.isMember() || system.getNanoTime() < state.fenceNanos()) {
       return List.of();
     }
-    return suspects.stream()
-        .filter(
-            gateway ->
-                state.canFork()
-                    ? hasEnded(state.view(), gateway)
-                    : isRemoved(state.view(), gateway))
-        .toList();
+    Stream<GatewayId> endedSuspects =
+        suspects.stream()
+            .filter(
+                gateway ->
+                    state.canFork()
+                        ? endedMembers.containsMemberOf(gateway) || hasEnded(state.view(), gateway)
+                        : isRemoved(state.view(), gateway));
+    return Stream.concat(endedSuspects, endedMembers.listUnreported().stream()).toList();
   }
 
   /** An evicted member may continue on another side, unless its process is known to have ended. */
@@ -204,9 +229,7 @@ public final class RevocationFollower implements Cancellable {
     if (slot < 0 || view.getLastGeneration(slot) < gateway.generation()) {
       return false;
     }
-    return view.getLastGeneration(slot) > gateway.generation()
-        || (!view.isOccupied(slot)
-            && (view.hasEnded(slot) || view.getEvictedAddress(slot).isNone()));
+    return view.getLastGeneration(slot) > gateway.generation() || EndedMembers.hasEnded(view, slot);
   }
 
   private static boolean isRemoved(View view, GatewayId gateway) {

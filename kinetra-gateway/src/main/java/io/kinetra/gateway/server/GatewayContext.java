@@ -169,6 +169,19 @@ final class GatewayContext {
     return result;
   }
 
+  /** See {@link RevocationFeed#suspendForDrain}. */
+  CompletableFuture<?> suspendRevocations() {
+    return revocations == null
+        ? CompletableFuture.completedFuture(false)
+        : revocations.suspendForDrain();
+  }
+
+  void resumeRevocations() {
+    if (revocations != null) {
+      revocations.resumeAfterDrain();
+    }
+  }
+
   /** Throws a refusal if {@code caller} is a player who is banned, or may be. */
   void checkBan(Caller caller) {
     long unused = checkRevocations(caller, RevocationFeed.NO_CONNECTION);

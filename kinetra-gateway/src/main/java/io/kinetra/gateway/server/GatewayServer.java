@@ -194,13 +194,14 @@ public final class GatewayServer {
     if (!gateway.node.isReady()) {
       forEachConnection(Connection::handleNodeUnavailable);
     } else if (!gateway.canServePlayers() && !gateway.isClosing) {
+      gateway.resumeRevocations();
       gateway.playerSessions.forAllSessions(ClientSession::handleUnknownRevocations);
     }
   }
 
   /**
    * Completes once the node has queued the disconnect messages and the last report of the online
-   * players, which it would later refuse.
+   * players, which it would later refuse, and the gateway has deregistered if it must.
    */
   private CompletableFuture<?> prepareDrain() {
     forEachConnection(Connection::handleDrain);
@@ -210,7 +211,8 @@ public final class GatewayServer {
                 .distinct()
                 .map(IoThread::flushToNode)
                 .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(unused -> gateway.reportPresence());
+        .thenCompose(unused -> gateway.reportPresence())
+        .thenCompose(unused -> gateway.suspendRevocations());
   }
 
   private void forEachConnection(Consumer<Connection<?>> action) {

@@ -48,6 +48,8 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   private final PlayerSessions sessions;
   private int purgeCount = MIN_PURGE_COUNT;
   private boolean hasState;
+  private boolean isStopped;
+  private volatile boolean isSuspended;
 
   // I/O threads read these.
   private volatile Map<String, Disconnections> disconnectionsByPlayer = new ConcurrentHashMap<>();
@@ -63,10 +65,54 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
   }
 
   Cancellable start(ActorSystem system) {
-    RevocationFollower started =
+    startFollower(system);
+    return () -> {
+      if (!isSuspended) {
+        Objects.requireNonNull(follower).cancel();
+      }
+      isStopped = true;
+    };
+  }
+
+  private void startFollower(ActorSystem system) {
+    follower =
         new RevocationFollower(system, node::getClusterState, this, this::getEnforcedVersion);
-    follower = started;
-    return started;
+  }
+
+  /**
+   * Under {@code available}, stops serving players, and completes once the actor knows that. No
+   * other gateway may remain to report this one's end. Any thread may call it.
+   */
+  CompletableFuture<?> suspendForDrain() {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    if (!node.getClusterState().canFork() || !node.execute(system -> suspendFollower(result))) {
+      result.complete(false);
+    }
+    return result;
+  }
+
+  private void suspendFollower(CompletableFuture<Boolean> result) {
+    RevocationFollower started = follower;
+    if (started == null || isSuspended || isStopped) {
+      result.complete(false);
+      return;
+    }
+    isSuspended = true;
+    started.cancel();
+    var unused = started.getDeregistration().thenRun(() -> result.complete(true));
+  }
+
+  /** Registers again if the drain has failed. Any thread may call it. */
+  void resumeAfterDrain() {
+    if (isSuspended) {
+      node.execute(
+          system -> {
+            if (isSuspended && !isStopped && node.isReady()) {
+              isSuspended = false;
+              startFollower(system);
+            }
+          });
+    }
   }
 
   boolean isReady() {
