@@ -122,7 +122,11 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
           new Entries(
               publishedVersion, read.includesEntries() ? state.entries() : List.of(), List.of()));
     } else if (command instanceof Confirm confirm) {
-      handleConfirm(context, confirm, reply);
+      if (confirm.gateway().generation() == Revocations.ANY_GENERATION) {
+        handleForget(context, confirm.gateway().nodeAddress(), reply);
+      } else {
+        handleConfirm(context, confirm, reply);
+      }
     } else {
       handleRevocation(context, (Revocations.Revocation) command, reply);
     }
@@ -236,14 +240,8 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
         gateways.add(confirm.gateway());
       }
       gateways.removeIf(hasEnded);
-      if (confirm.gateway().generation() == Revocations.ANY_GENERATION) {
-        gateways.removeIf(gateway -> gateway.nodeAddress().equals(confirm.gateway().nodeAddress()));
-      }
-      confirmedVersions.keySet().retainAll(new LinkedHashSet<>(gateways));
-      state = new Entries(state.version(), state.entries(), gateways);
-      // A gateway must be able to start while the store is down, which also stops revocations.
-      context.setState(state);
-      saveUntilDurable(context);
+      setGateways(context, gateways);
+      state = context.getState();
     }
     sendConfirmedReplies(state);
     // A new gateway checks the others too, so that ended ones go without any revocation.
@@ -258,6 +256,44 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       namedGateways.add(confirm.gateway());
     }
     reply.send(new Entries(publishedVersion, List.of(), namedGateways));
+  }
+
+  /**
+   * The node may have returned. So this publishes an empty version, and removes only the gateways
+   * that do not confirm it. One that confirms it late registers again.
+   */
+  private void handleForget(
+      DurableContext<Entries, Command, Entries> context, String nodeAddress, Reply<Entries> reply) {
+    if (publishedVersion >= context.getState().version()) {
+      saveUntilDurable(context); // It reserves versions.
+      reply.refuse(Refusal.UNAVAILABLE, "no version is reserved in the store yet");
+      return;
+    }
+    long version = ++publishedVersion;
+    Set<GatewayId> knownGateways = Set.copyOf(context.getState().gateways());
+    context.publish(new Entries(version, List.of(), List.of()));
+    context.schedule(
+        OVERDUE_CONFIRMATION_TIMEOUT,
+        () -> {
+          List<GatewayId> gateways = new ArrayList<>(context.getState().gateways());
+          gateways.removeIf(
+              gateway ->
+                  gateway.nodeAddress().equals(nodeAddress)
+                      && knownGateways.contains(gateway)
+                      && confirmedVersions.getOrDefault(gateway, 0L) < version);
+          setGateways(context, gateways);
+          sendConfirmedReplies(context.getState());
+          reply.send(new Entries(publishedVersion, List.of(), List.of()));
+        });
+  }
+
+  private void setGateways(
+      DurableContext<Entries, Command, Entries> context, List<GatewayId> gateways) {
+    Entries state = context.getState();
+    confirmedVersions.keySet().retainAll(new LinkedHashSet<>(gateways));
+    // A gateway must be able to start while the store is down, which also stops revocations.
+    context.setState(new Entries(state.version(), state.entries(), gateways));
+    saveUntilDurable(context);
   }
 
   /** A successor waits only for the gateways in the store, so a failed write is repeated. */

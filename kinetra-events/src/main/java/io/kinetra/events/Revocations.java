@@ -44,7 +44,7 @@ public final class Revocations {
    */
   public static final Duration UNSAVED_REGISTRATION_LEASE = Duration.ofSeconds(1);
 
-  /** In a {@link Confirm}, it ends every gateway of its address. No member has it. */
+  /** In a {@link Confirm}, it ends every silent gateway of its address. No member has it. */
   static final int ANY_GENERATION = 0;
 
   /** In the ended gateways of a {@link Confirm}, it matches every gateway of its member. */
@@ -70,7 +70,7 @@ public final class Revocations {
   /**
    * Returns the message which states that the node at {@code nodeAddress} has stopped. Under the
    * {@code available} policy an evicted node may serve another side, so no revocation is answered
-   * until it has returned or this message has been sent.
+   * until it has returned or this message has been answered. A gateway that still confirms stays.
    *
    * @throws IllegalArgumentException if {@code nodeAddress} is no {@code IP:PORT}
    */

@@ -286,6 +286,20 @@ class RevocationOutageTest {
   }
 
   @Test
+  void forgetsNoGatewayThatStillConfirms() {
+    try (SimulatedCluster cluster = startAvailableCluster()) {
+      String address =
+          cluster.call(0, (system, callback) -> callback.accept(system.getNodeAddress()));
+      cluster.runFor(TIMEOUT);
+      assertThat(cluster.ask(1, Revocations.REF, Revocations.createForgetGateway(address)))
+          .isInstanceOf(Outcome.Ok.class);
+      cluster.runFor(TIMEOUT).crash(0).runFor(TIMEOUT);
+
+      assertThat(cluster.ask(1, Revocations.REF, REVOCATION)).isInstanceOf(Outcome.Unknown.class);
+    }
+  }
+
+  @Test
   void namesAMissingGatewayWithinTheDefaultTimeout() {
     try (SimulatedCluster cluster = startAvailableCluster()) {
       String address =
