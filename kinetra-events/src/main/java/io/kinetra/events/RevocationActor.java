@@ -231,7 +231,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
     Entries state = context.getState();
     boolean isNew = !state.gateways().contains(confirm.gateway());
     confirmedVersions.put(confirm.gateway(), confirm.version());
-    Set<GatewayId> endedIds = Set.copyOf(confirm.endedGateways());
+    Set<GatewayId> endedIds = new LinkedHashSet<>(confirm.endedGateways());
     Predicate<GatewayId> hasEnded =
         gateway -> endedIds.contains(gateway) || endedIds.contains(gateway.withAnyInstance());
     if (isNew || (!endedIds.isEmpty() && state.gateways().stream().anyMatch(hasEnded))) {
@@ -270,7 +270,7 @@ final class RevocationActor implements DurableActor<Entries, Command, Entries> {
       return;
     }
     long version = ++publishedVersion;
-    Set<GatewayId> knownGateways = Set.copyOf(context.getState().gateways());
+    Set<GatewayId> knownGateways = new LinkedHashSet<>(context.getState().gateways());
     context.publish(new Entries(version, List.of(), List.of()));
     context.schedule(
         OVERDUE_CONFIRMATION_TIMEOUT,
