@@ -12,6 +12,7 @@ A restarted node is healthy if at most three actors repeat only known failures. 
 
 **A regression,** found by an independent, model-run test: the file had no application version. After a rollback, the failures of the refused release counted as usual, and its second
 deploy reached all nodes with status 0. A process now reports only the entries of its own version.
+A second test repeated the deploy without a rollback, and the refused node's own failures excused it. The command now tolerates only those of the version that most members run, and none without versions.
 
 **Tests.** The two new cases of `HealthWatchTest`, and `FailureMonitorTest`.
 

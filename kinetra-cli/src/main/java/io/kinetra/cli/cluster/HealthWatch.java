@@ -28,6 +28,7 @@ final class HealthWatch {
 
   private static final int MIN_START_COUNT = 16;
   private static final String ORIGINS_POINTER = "/failures/exception_origins";
+  private static final String VERSION_POINTER = "/profile/application_version";
   private static final String NAMES_POINTER = "/failures/failed_start_names";
   private static final String EARLIER_POINTER = "/failures/earlier_failures";
 
@@ -66,15 +67,29 @@ final class HealthWatch {
   private final ClusterClient client;
   private final Map<Signal, Double> usualShares = new EnumMap<>(Signal.class);
 
-  /** The origins of exceptions, and the actors whose starts have failed. */
+  private final Set<JsonNode> usualOrigins = new HashSet<>();
+
+  /**
+   * The origins of exceptions and the actors whose starts have failed, under the application
+   * version of most members. Another member may run a release that a restart has refused.
+   */
   private final Set<JsonNode> usualFailures = new HashSet<>();
 
   /** {@code statuses} are those of the nodes before the restart. */
   HealthWatch(ClusterClient client, List<JsonNode> statuses) {
     this.client = client;
-    for (String pointer : List.of(ORIGINS_POINTER, NAMES_POINTER, EARLIER_POINTER)) {
-      statuses.forEach(status -> status.at(pointer).forEach(usualFailures::add));
+    for (JsonNode status : statuses) {
+      status.at(ORIGINS_POINTER).forEach(usualOrigins::add);
+      JsonNode version = status.at(VERSION_POINTER);
+      long sameCount =
+          statuses.stream().filter(other -> other.at(VERSION_POINTER).equals(version)).count();
+      if (!version.asText().isEmpty() && 2 * sameCount > statuses.size()) {
+        for (String pointer : List.of(ORIGINS_POINTER, NAMES_POINTER, EARLIER_POINTER)) {
+          status.at(pointer).forEach(usualFailures::add);
+        }
+      }
     }
+    usualOrigins.addAll(usualFailures);
     for (Signal signal : Signal.values()) {
       double[] shares =
           statuses.stream()
@@ -150,7 +165,7 @@ final class HealthWatch {
    */
   private long countIndependentExceptions(JsonNode status) {
     long count = status.at(Signal.EXCEPTIONS.countPointer).asLong();
-    return status.at(ORIGINS_POINTER).valueStream().allMatch(usualFailures::contains)
+    return status.at(ORIGINS_POINTER).valueStream().allMatch(usualOrigins::contains)
         ? status.at("/failures/exception_subject_count").asLong(count)
         : count;
   }

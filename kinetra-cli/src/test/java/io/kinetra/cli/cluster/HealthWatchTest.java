@@ -57,6 +57,18 @@ class HealthWatchTest {
     assertThat(watch.findProblem(before)).as("the node that a rollback restarts first").isPresent();
   }
 
+  @ParameterizedTest
+  @CsvSource({"v1, v2", "'', ''"})
+  void toleratesNoFailureOfAReleaseThatMayHaveBeenRefused(String version, String refusedVersion) {
+    List<JsonNode> statuses =
+        List.of(createStartStatus(), createStartStatus(), createStartStatus("a"));
+    statuses.forEach(
+        status -> status.withObjectProperty("profile").put("application_version", version));
+    statuses.get(2).withObjectProperty("profile").put("application_version", refusedVersion);
+
+    assertThat(new HealthWatch(null, statuses).findNewProblem(createStartStatus("a"))).isPresent();
+  }
+
   private static JsonNode createStartStatus(String... failedNames) {
     JsonNode status = createStatus(0);
     ObjectNode failures = status.withObjectProperty("failures");
@@ -78,6 +90,7 @@ class HealthWatchTest {
   private static JsonNode createStatus(int exceptionCount) {
     ObjectNode status = JsonNodeFactory.instance.objectNode();
     status.putObject("failures").put("exception_count", exceptionCount);
+    status.putObject("profile").put("application_version", "v1");
     status.putObject("data").put("handled_count", 1_000);
     return status;
   }
