@@ -53,7 +53,7 @@ but the node's polls of the stalled store left no such moment. Those polls hold 
 That schedule fails without the fix. A first guess was that they waited for the leader, because all members were draining.
 
 **A false report.** The last write of a replicated actor that has stopped can move, and move again. Its successors decode no state, so S6 found no proof of an arrival, as in `finished-actor-moves-in-stall`.
-Such a chain now needs only a last activation that finishes. S11 checks the state if the name starts again.
+Such a chain now needs a last activation that finishes, and the name's next start must not be behind the writer's last state (`MoveCheckerTest`). **If the name never starts again, that state is unchecked.**
 
 ## Runs
 

@@ -1,6 +1,7 @@
 package io.kinetra.verify.check;
 
 import io.kinetra.api.StopReason;
+import io.kinetra.trace.ReplicaStep;
 import io.kinetra.verify.model.GroundTruth;
 import io.kinetra.verify.model.Limits;
 import io.kinetra.verify.model.Situation;
@@ -42,6 +43,10 @@ final class MoveChecker {
   private final ArrayDeque<Move> moves = new ArrayDeque<>();
   private final List<Move> waitingMoves = new ArrayList<>();
   private final List<Loss> losses = new ArrayList<>();
+
+  /** The moves of a finished actor's last write, whose state only the next start shows. */
+  private final List<Loss> undecodedMoves = new ArrayList<>();
+
   private long moveCount;
 
   MoveChecker(
@@ -92,6 +97,7 @@ final class MoveChecker {
   /** Checks the lost states, now that all faults are known. */
   void finish() {
     Disturbances disturbances = new Disturbances(context, cluster);
+    undecodedMoves.stream().filter(move -> hasOlderNextStart(move.origin())).forEach(losses::add);
     for (Loss loss : losses) {
       if (!isExplained(loss, disturbances)) {
         moveCount++;
@@ -139,6 +145,10 @@ final class MoveChecker {
               origin.stateNanos,
               "was shut down, although another node could have taken it"));
     } else if (successor != null && hasFinishedWithState(origin, successor)) {
+      if (origin != findWriter(origin)) {
+        String problem = "handed over a last write, but the next start had an older state";
+        undecodedMoves.add(new Loss(origin, successor, dueNanos, problem));
+      }
       moveCount += isOnlyPlanned(origin.stateNanos) && hasTarget(origin.stateNanos) ? 1 : 0;
     } else if (successor == null || successor.inheritedCount == Activation.NOT_INHERITED) {
       losses.add(
@@ -161,19 +171,37 @@ final class MoveChecker {
    * Returns whether the move has overtaken the actor's own stop, and {@code successor} has finished
    * it with exactly its last state. Such a successor runs no {@code onStart}, and may move too. If
    * that stop had already ended the actor, only its row's last write moves. No activation then
-   * decodes the state, which S11 checks at the name's next start.
+   * decodes the state, so {@link #hasOlderNextStart} checks it.
    */
   private boolean hasFinishedWithState(Activation origin, Activation successor) {
-    Activation writer = origin;
-    while (writer != null && hasMovedWithoutState(writer)) {
-      writer = writer.previous;
-    }
+    Activation writer = findWriter(origin);
     return writer != null
         && writer.finalVersion != null
         && hasNoState(successor)
         && successor.stopReason == StopReason.FINISHED
         && (writer.stopReason == StopReason.FINISHED
             || successor.process.getDormantRestores().hasRestored(successor, writer.finalVersion));
+  }
+
+  /** Returns whether the name has started again, unannounced, behind its writer's last state. */
+  private boolean hasOlderNextStart(Activation origin) {
+    Activation writer = findWriter(origin);
+    if (writer == null || writer.finalVersion == null) {
+      return false;
+    }
+    ReplicaStep start = replicas.findNextStart(origin.nameId, writer.fencingToken);
+    return start != null
+        && start.version().isBehind(writer.finalVersion)
+        && !replicas.hasBeenLostSince(origin.nameId, origin.startNanos);
+  }
+
+  /** Returns the latest activation up to {@code origin} that did not move without a state. */
+  private @Nullable Activation findWriter(Activation origin) {
+    Activation writer = origin;
+    while (writer != null && hasMovedWithoutState(writer)) {
+      writer = writer.previous;
+    }
+    return writer;
   }
 
   /**

@@ -103,6 +103,12 @@ final class ReplicaChecker {
     return history != null && (history.isLost || history.lastLossEndNanos >= timeNanos);
   }
 
+  /** Returns the first known start of the name with a token above {@code fencingToken}. */
+  @Nullable ReplicaStep findNextStart(long nameId, long fencingToken) {
+    Map.Entry<Long, ReplicaStep> start = getHistory(nameId).startsByToken.higherEntry(fencingToken);
+    return start == null ? null : start.getValue();
+  }
+
   /** Notes a loss whose step has the state that {@code onStateLoss} was given. */
   private void addOffer(History history, NameEvent.Replica event) {
     ReplicaStep step = event.step();

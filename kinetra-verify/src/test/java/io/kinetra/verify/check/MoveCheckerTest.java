@@ -193,6 +193,31 @@ class MoveCheckerTest {
     assertFinishRejected();
   }
 
+  @Test
+  void acceptsAMovedLastWriteIfTheNextStartHasIt() {
+    moveLastWriteAndStartAgain(LAST_VERSION);
+    history.assertAccepted(20);
+  }
+
+  @Test
+  void rejectsAMovedLastWriteIfTheNextStartHasAnOlderState() {
+    moveLastWriteAndStartAgain(new Version(1, 6, 1));
+    history.assertRejected(20, "S6", "the next start had an older state");
+  }
+
+  private void moveLastWriteAndStartAgain(Version startVersion) {
+    addStep(4, 4, Kind.STOPPING, 1, LAST_VERSION);
+    history
+        .useReplicatedWorkload(/* mayFill= */ false)
+        .stopActor(4.5, 4, 1, StopReason.FINISHED)
+        .actor(4.6, 4, 2, ActorEvent.STARTED)
+        .stopActor(5, 4, 2, StopReason.MIGRATED)
+        .actor(5.1, 1, 3, ActorEvent.STARTED)
+        .stopActor(6.2, 1, 3, StopReason.FINISHED)
+        .actor(17, 2, 4, ActorEvent.STARTED);
+    addStep(17.1, 2, Kind.STARTED, 4, startVersion);
+  }
+
   private void assertFinishRejected() {
     history.stopActor(6.2, 1, 2, StopReason.FINISHED);
     history.assertRejected(20, "S6", "no activation began with it");
