@@ -16,6 +16,8 @@ Each schedule here has failed with `./kinetra run FILE`; after a change of timin
 | 80000010401 | S7 | Two callers with a blocked data port are evicted just before that fault ends. Their probation keeps them out for 13 s more, and the name's host is cut off within 1.4 s of their first leases. 1 of 20 seeds fails |
 | `slow-handler-delays-timeouts`, 38000002447 | S3 | A delayed request reaches the slow actor after its fault's scheduled end. The handler blocks the loop for 948 ms, and that node's timeouts fire late. The checker excuses this only during the fault, since no trace has the handler's real end. 13 of 30 seeds of the first fail |
 | `read-only-disk-from-the-start` | P5 | Shrunk from seed 9500004120. All three nodes restart, and no view follows. One disk has never been writable, so the cause is probably that of `emptied-read-only-disk`. 16 of 16 seeds fail |
+| 9600000134 | S11 | Ten of 19 nodes on two machines crash together during rapid restarts, and a state is announced as lost. Not traced. 6 of 8 seeds fail |
+| 9600002061 | P4 | With routers, 4 cores per node, restarts and two read-only disks, one node's calls to a name on a healthy host keep failing as `unavailable`. Not traced. 5 of 73 seeds fail |
 | 83000000217 | S7 | The faults of `available-deaf-leader-of-two`. The healthy member needs 7 s to evict the deaf one, and the names 6.7 s more. 1 of 300 seeds fails |
 | 74000004621 | S7 | A host's round trip of 900 ms passes its trials, as a healthy one's must. With 3% loss and requests of two datagrams, its links then answer too late. 41 of 60 seeds fail |
 | `split-views-under-jitter` | S7 | The faults of search seed 62000002801, under `available`. Drains, a second partition and a crash leave six connected nodes without a common view, at 380 ms of jitter. In the traced run, five found their own views 8 to 10 s after the crash, and the last merges after 13.7 s; a name is still unanswered at 15 s. 2 of 300 seeds fail, and 23 of 300 on 0.2.0 |
