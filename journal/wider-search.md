@@ -52,9 +52,9 @@ Each call adds an *entry* by `replicate` or `persist`, sets a reminder, pays ano
 so the table below shows that the search guards these fixes, and not that it would have found them unaided.
 
 **What these checks excuse.** A rollback may remove an entry that the standby lacks if its actor ended before the outage was 2 s old. It may remove any such entry if all hosts stop, or if any fault but a drain or a store fault begins,
-until 10 s after the last store fault. A `wall_step` skips the checks of restarts, reminders and payments, and a `slow` node omits the slow handlers.
+until 10 s after the last store fault. A `wall_step` skips the checks of restarts, reminders and payments.
 
-**Wrong guesses.** The final check first waited 25 s, but a durable message that a lost receiver has refused is repeated only once a minute, and a failed start costs another. Its operator first ran on a node that hosts nothing.
+**Wrong guesses.** The final check first waited 25 s, but a durable message that a lost receiver has refused is repeated only once a minute, and a failed start costs another. Payments now get 135 s, and all else 75 s. Its operator first ran on a node that hosts nothing.
 The first check of K4 needed a second failure to lose the entry, and found nothing in 60 seeds; the first of K12 never took the actors' memory, and found nothing in 60 either.
 
 ## Reverted fixes
@@ -95,9 +95,10 @@ No schedule deploys a changed kind.
 |---|---|
 | `heir-misses-acceptance` | [Fixed](bug-heir-misses-acceptance.md) |
 | `holder-copy-precedes-accepted-row` | [Fixed](bug-holder-copy-precedes-accepted-row.md) |
-| `final-state-lacks-acceptance` | Open (S12). A replicated receiver's node stops or is evicted around the acceptance. Its state reaches the accepted row without running the actor, so it never doubts its senders, and a sender that has gone back pays again. 1 of 4 seeds fails |
-| `second-crash-after-stop` | Open (S11), not traced. One of two hosts crashes during its stop, and again 6 s later. An intact state is announced as lost. 1 of 4 seeds fails |
-| `stale-disk-of-single-node` | Open (P3), not traced. A single node with a store restarts from a stale disk with a lower generation. 3 of 4 seeds fail |
+| `final-state-lacks-acceptance` | Open (S12). A replicated receiver's node stops or is evicted around the acceptance. Its state reaches the accepted row without running the actor, so it never doubts its senders, and a sender that has gone back pays again. 6 of 24 seeds fail |
+| `second-crash-after-stop` | Open (S11), not traced. One of two hosts crashes during its stop, and again 6 s later. An intact state is announced as lost. 2 of 184 seeds fail |
+| `slow-handler-on-slow-node` | [Open](bug-slow-handler-on-slow-node.md) (S9) |
+| `stale-disk-of-single-node` | Open (P3), not traced. A single node with a store restarts from a stale disk with a lower generation. 8 of 16 seeds fail |
 
 `AccountFailureTest` runs the open ones as expected failures. After both fixes, 200 seeds from 9130000001 with 2 to 6 nodes had three failures: 58 and 134 repeated a payment, and 15 was the short wait above.
 The trace of 134 shows the cause of `final-state-lacks-acceptance`, and 58 shrinks to a schedule like it.

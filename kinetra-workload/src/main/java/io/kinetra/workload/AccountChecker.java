@@ -20,16 +20,19 @@ import java.util.stream.IntStream;
  */
 public final class AccountChecker {
   /** A broken promise at {@code account}. */
-  record Problem(String invariant, Account account, String description) {}
+  record Problem(String invariant, Account account, String description) {
+    boolean isMissingPayment() {
+      return invariant.equals(PAYMENT_INVARIANT);
+    }
+  }
+
+  private static final String PAYMENT_INVARIANT = "S12";
 
   public final Rollback rollback = new Rollback();
   final List<Account> accounts;
 
   /** Reminders and the store's wake-ups follow the wall clocks, so a step may delay them. */
   private final boolean hasClockStep;
-
-  /** A slow node would take minutes for a slow handler, which S9 knows only as a fault. */
-  final boolean hasSlowNode;
 
   /** The faults during which the store takes no node's save. */
   private final List<Fault> outages;
@@ -45,8 +48,6 @@ public final class AccountChecker {
     AccountSpec spec = scenario.workload().accounts();
     accounts =
         IntStream.range(0, spec == null ? 0 : spec.nameCount()).mapToObj(Account::new).toList();
-    hasSlowNode =
-        scenario.faults().stream().anyMatch(fault -> fault.effect() instanceof FaultEffect.Slow);
     hasClockStep =
         scenario.faults().stream()
             .anyMatch(fault -> fault.effect() instanceof FaultEffect.ClockStep);
@@ -178,7 +179,7 @@ public final class AccountChecker {
   }
 
   private static Problem describeMissing(Entry entry, String predicate) {
-    String invariant = entry.operation == Operation.CREDIT ? "S12" : "S5";
+    String invariant = entry.operation == Operation.CREDIT ? PAYMENT_INVARIANT : "S5";
     return new Problem(invariant, entry.account, "the " + entry + " " + predicate);
   }
 }

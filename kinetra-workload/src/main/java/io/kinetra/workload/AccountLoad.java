@@ -29,8 +29,10 @@ public final class AccountLoad {
 
   private static final long FINAL_POLL_INTERVAL_NANOS = 500 * MILLISECOND_NANOS;
 
+  private static final long FINAL_STEP_TIMEOUT_NANOS = 75_000 * MILLISECOND_NANOS;
+
   /** A durable message is repeated once a minute, after a refusal as lost and a failed start. */
-  private static final long FINAL_STEP_TIMEOUT_NANOS = 135_000 * MILLISECOND_NANOS;
+  private static final long FINAL_PAYMENT_TIMEOUT_NANOS = 135_000 * MILLISECOND_NANOS;
 
   private static final int MAX_REMINDER_DELAY_MILLIS = 30_000;
   private static final int MAX_HANDLER_MILLIS = 500;
@@ -102,8 +104,11 @@ public final class AccountLoad {
   private void pollUntilSolved(
       ActorSystem system, long startNanos, Supplier<List<Problem>> step, Runnable onDone) {
     List<Problem> problems = step.get();
-    if (problems.isEmpty() || getTrueNanos() - startNanos > FINAL_STEP_TIMEOUT_NANOS) {
-      problems.forEach(problem -> report(system, problem));
+    long elapsedNanos = getTrueNanos() - startNanos;
+    List<Problem> overdueProblems =
+        problems.stream().filter(problem -> elapsedNanos > getTimeoutNanos(problem)).toList();
+    if (problems.isEmpty() || !overdueProblems.isEmpty()) {
+      overdueProblems.forEach(problem -> report(system, problem));
       onDone.run();
       return;
     }
@@ -112,6 +117,10 @@ public final class AccountLoad {
         .forEach(account -> acceptLoss(system, account));
     system.schedule(
         FINAL_POLL_INTERVAL_NANOS, () -> pollUntilSolved(system, startNanos, step, onDone));
+  }
+
+  private static long getTimeoutNanos(Problem problem) {
+    return problem.isMissingPayment() ? FINAL_PAYMENT_TIMEOUT_NANOS : FINAL_STEP_TIMEOUT_NANOS;
   }
 
   private void acceptLoss(ActorSystem system, Account account) {
@@ -193,7 +202,7 @@ public final class AccountLoad {
         random.nextInt(CALLS_PER_RARE_OPERATION) == 0 ? RARE_OPERATIONS : COMMON_OPERATIONS;
     Operation operation = choices.get(random.nextInt(choices.size()));
     return (operation == Operation.STOP && account.isRestarted())
-            || (operation == Operation.SPEND_CPU && (!spec.isParallel() || checker.hasSlowNode))
+            || (operation == Operation.SPEND_CPU && !spec.isParallel())
         ? Operation.PERSIST
         : operation;
   }

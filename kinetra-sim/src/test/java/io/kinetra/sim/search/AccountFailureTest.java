@@ -19,8 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AccountFailureTest {
   private static final Path DIRECTORY = Path.of("src", "test", "resources", "open-failures");
 
-  /** A change of timing may move a failure from a schedule's own seed to a later one. */
-  private static final int SEED_COUNT = 64;
+  /** A change of timing may move a failure to a later seed; the rarest is in 1% of the seeds. */
+  private static final int SEED_COUNT = 1500;
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -38,6 +38,12 @@ class AccountFailureTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void raisesTheGenerationOfASingleNodeWithAStaleDiskAndAStore() throws IOException {
     assertThat(findViolation("stale-disk-of-single-node", "its earlier generation")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void evictsNoSlowNodeForASlowParallelHandler() throws IOException {
+    assertThat(findViolation("slow-handler-on-slow-node", "it was only overloaded")).isEmpty();
   }
 
   private static Optional<Violation> findViolation(String scheduleName, String messagePart)
