@@ -19,8 +19,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AccountFailureTest {
   private static final Path DIRECTORY = Path.of("src", "test", "resources", "open-failures");
 
-  /** A change of timing may move a failure to a later seed; the rarest is in 1% of the seeds. */
-  private static final int SEED_COUNT = 1500;
+  /** A change of timing may move a failure from a schedule's own seed to a later one. */
+  private static final int SEED_COUNT = 64;
+
+  /** For a failure that about 1% of the seeds show. */
+  private static final int RARE_SEED_COUNT = 1500;
 
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
@@ -31,7 +34,8 @@ class AccountFailureTest {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsNoLossIfOneOfTwoHostsCrashesInItsStopAndAgain() throws IOException {
-    assertThat(findViolation("second-crash-after-stop", "has lost its state")).isEmpty();
+    assertThat(findViolation("second-crash-after-stop", "has lost its state", RARE_SEED_COUNT))
+        .isEmpty();
   }
 
   @Test
@@ -48,9 +52,14 @@ class AccountFailureTest {
 
   private static Optional<Violation> findViolation(String scheduleName, String messagePart)
       throws IOException {
+    return findViolation(scheduleName, messagePart, SEED_COUNT);
+  }
+
+  private static Optional<Violation> findViolation(
+      String scheduleName, String messagePart, int seedCount) throws IOException {
     Scenario scenario =
         ScenarioReader.readText(Files.readString(DIRECTORY.resolve(scheduleName + ".yaml")));
-    return LongStream.range(scenario.seed(), scenario.seed() + SEED_COUNT)
+    return LongStream.range(scenario.seed(), scenario.seed() + seedCount)
         .mapToObj(seed -> Trial.run(scenario.withSeed(seed), List.of()).violation())
         .filter(Objects::nonNull)
         .filter(violation -> violation.message().contains(messagePart))
