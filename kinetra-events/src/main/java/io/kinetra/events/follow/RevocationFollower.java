@@ -11,7 +11,6 @@ import io.kinetra.events.Revocations.Entries;
 import io.kinetra.events.Revocations.GatewayId;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,12 +34,12 @@ public final class RevocationFollower implements Cancellable {
   private final Cancellable follower;
   private final Cancellable retryTimer;
   private final EndedMembers endedMembers = new EndedMembers();
-  private final CompletableFuture<Boolean> deregistration = new CompletableFuture<>();
 
   /** The id under which the actor waits for this gateway, and its version at that time. */
   private @Nullable GatewayId registeredId;
 
   private Cancellable enforcementTimer = () -> {};
+  private Runnable onDeregistered = () -> {};
   private long registeredVersion;
   private long appliedVersion = NO_VERSION;
 
@@ -111,9 +110,10 @@ public final class RevocationFollower implements Cancellable {
     return nowNanos >= leaseEndNanos;
   }
 
-  /** Completes after {@link #cancel}, once the actor no longer waits for this gateway. */
-  public CompletableFuture<?> getDeregistration() {
-    return deregistration;
+  /** Cancels this, and runs {@code callback} once the actor no longer waits for this gateway. */
+  public void deregisterGateway(Runnable callback) {
+    onDeregistered = callback;
+    cancel();
   }
 
   private void recordEndedMembers() {
@@ -126,7 +126,7 @@ public final class RevocationFollower implements Cancellable {
 
   private void finishDeregistration() {
     retryTimer.cancel();
-    deregistration.complete(true);
+    onDeregistered.run();
   }
 
   private void forgetLapsedRegistration() {

@@ -98,8 +98,7 @@ final class RevocationFeed implements StateFollower.Listener<Revocations.Entries
       return;
     }
     isSuspended = true;
-    started.cancel();
-    var unused = started.getDeregistration().thenRun(() -> result.complete(true));
+    started.deregisterGateway(() -> result.complete(true));
   }
 
   /** Registers again if the drain has failed. Any thread may call it. */
