@@ -297,6 +297,19 @@ class SecurityTest {
     return new TestGateway(node, Gateway.builder().config(config));
   }
 
+  @Test
+  void servesLocalHealthCheckersThatSpeakHttp10() throws Exception {
+    TestGateway gateway = startWithoutTokens();
+    gateway.createRoom("a");
+
+    for (String path : new String[] {"/health/live", "/health/ready"}) {
+      String request = "GET " + path + " HTTP/1.0\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
+      assertThat(gateway.sendRaw(request)).containsPattern(" (200|503) ");
+    }
+    assertThat(gateway.sendRaw("GET /metrics HTTP/1.0\r\nConnection: close\r\n\r\n"))
+        .contains(" 200 ");
+  }
+
   /** These are the bytes that nginx sends for a {@code proxy_pass} without further directives. */
   @Test
   void refusesTheRequestOfAProxyThatAddsNoHeaderButSpeaksHttp10() throws Exception {

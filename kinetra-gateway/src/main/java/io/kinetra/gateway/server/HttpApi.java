@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class HttpApi {
   static final String LIVENESS_PATH = "/health/live";
 
-  private static final String READINESS_PATH = "/health/ready";
+  static final String READINESS_PATH = "/health/ready";
   private static final String METRICS_PATH = "/metrics";
   private static final List<String> BINARY_TYPES =
       List.of("application/octet-stream", "application/protobuf", "application/x-protobuf");

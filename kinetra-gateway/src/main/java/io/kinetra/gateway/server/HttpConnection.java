@@ -213,8 +213,13 @@ final class HttpConnection extends Connection<FullHttpRequest> {
           "the limit is " + gateway.limits.maxConnectionCount() + " connections");
     }
     if (!isMonitoringPort) {
+      // Health checkers speak HTTP/1.0 too, and nginx always sends a Host header.
       gateway.authenticator.checkNoProxy(
-          request.protocolVersion().equals(HttpVersion.HTTP_1_0), request.headers());
+          request.protocolVersion().equals(HttpVersion.HTTP_1_0)
+              && request.headers().contains(HttpHeaderNames.HOST)
+              && !target.path().equals(HttpApi.LIVENESS_PATH)
+              && !target.path().equals(HttpApi.READINESS_PATH),
+          request.headers());
       gateway.authenticator.checkAuthority(target.authority());
       gateway.authenticator.checkAuthority(request.headers().get(HttpHeaderNames.ORIGIN));
     } else if (request.headers().contains(HttpHeaderNames.ORIGIN)) {
