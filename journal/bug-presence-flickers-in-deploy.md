@@ -12,4 +12,6 @@
 
 **Cost.** A player who does not return from a drain is unlisted up to 1 s later, still within 2 s. One whose reconnect takes over 0.5 s can still flicker.
 
+**Open.** The 0.75 s begin with the drain, but the `GOODBYE` waits for pending calls, so such a player flickers (`PresenceDrainTest`, an expected failure). No fix was tried: a draining node sends no later report, and a longer lifetime would exceed the 2 s.
+
 **Rejected.** Delaying every removal: with the intervals of reports, actors and watches, that would exceed the 2 s.
