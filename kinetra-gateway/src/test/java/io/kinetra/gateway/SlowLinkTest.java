@@ -212,6 +212,30 @@ class SlowLinkTest implements GatewayApplication {
     socket.expectGoodbye(Status.UNAVAILABLE, GatewayFrame.Action.RECONNECT);
   }
 
+  /** The gateway's channel is unwritable, so it takes no part of the update. */
+  @Test
+  void sendsItsGoodbyeIfALastUpdateOutlastsTheTimeout() throws Exception {
+    Channel channel = findGatewayChannel();
+    gateway.createRoom("a");
+    TestBinarySocket observer = TestBinarySocket.open(gateway, "bob", 0);
+    for (TestBinarySocket watcher : List.of(socket, observer)) {
+      watcher.send(new ClientFrame.Watch(1, "room/a", 0, 0));
+      watcher.takeFrame(GatewayFrame.State.class);
+    }
+    channel
+        .eventLoop()
+        .submit(() -> channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false))
+        .get();
+    node.tell(TestApplication.ROOM.getRef("a"), ":finishLarge").join();
+    observer.takeFrame(GatewayFrame.Detached.class);
+    observer.abort();
+
+    socket.send(new ClientFrame.Leave());
+
+    channel.closeFuture().await();
+    socket.takeFrame(GatewayFrame.Goodbye.class);
+  }
+
   /** Returns the gateway's end of {@link #socket}, which is its only connection. */
   private Channel findGatewayChannel() throws Exception {
     Object context = gateway;

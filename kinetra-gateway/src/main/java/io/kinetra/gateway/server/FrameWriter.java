@@ -110,6 +110,16 @@ abstract class FrameWriter implements IoThread.Flushable {
     }
   }
 
+  /** Writes a deferred close without the rest of its updates. */
+  final void forceDeferredClose() {
+    Runnable close = deferredClose;
+    if (close != null && channel.isActive()) {
+      deferredClose = null;
+      unrenderedUpdates.clear();
+      close.run();
+    }
+  }
+
   final boolean isCloseDeferred() {
     return deferredClose != null;
   }

@@ -246,7 +246,8 @@ public final class GatewayServer {
 
   /** Closing a socket with unread input resets it, which would discard the close frame. */
   private void waitForCloseHandshakes() {
-    long deadlineNanos = System.nanoTime() + gateway.limits.requestTimeoutNanos();
+    long deadlineNanos =
+        System.nanoTime() + WebSocketConnection.getDeferredCloseTimeoutNanos(gateway.limits);
     for (Connection<?> connection : gateway.connections) {
       while (connection.channel.isOpen()) {
         long nowNanos = System.nanoTime();

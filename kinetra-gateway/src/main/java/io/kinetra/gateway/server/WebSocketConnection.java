@@ -61,6 +61,7 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
 
   private boolean isLeaving;
   private boolean isClosing;
+  private boolean hasDeferredClose;
 
   WebSocketConnection(GatewayContext gateway, Channel channel, W writer) {
     super(WebSocketFrame.class, gateway, channel);
@@ -189,6 +190,12 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
       isSlow |= writeClose(code, explanation, cause);
       isClosing = true;
       closeStartNanos = System.nanoTime();
+      hasDeferredClose = writer.isCloseDeferred();
+      if (hasDeferredClose) {
+        ioThread.schedule(
+            TimeUnit.NANOSECONDS.toMillis(gateway.limits.requestTimeoutNanos()),
+            writer::forceDeferredClose);
+      }
       setCloseTimeout();
       // After this task, because it may be iterating over the watches that the session ends.
       ioThread.execute(this::closeSession);
@@ -201,7 +208,15 @@ abstract class WebSocketConnection<W extends FrameWriter> extends Connection<Web
    */
   private void setCloseTimeout() {
     long timeoutNanos = isSlow ? gateway.limits.requestTimeoutNanos() : closeTimeoutNanos;
+    if (hasDeferredClose) {
+      timeoutNanos = getDeferredCloseTimeoutNanos(gateway.limits);
+    }
     setTimeout(closeStartNanos + timeoutNanos - System.nanoTime());
+  }
+
+  /** The last updates get the request timeout, and the close behind them half of it. */
+  static long getDeferredCloseTimeoutNanos(Limits limits) {
+    return limits.requestTimeoutNanos() * 3 / 2;
   }
 
   @Override
