@@ -448,6 +448,36 @@ class SurvivorProofTest {
     assertLosses();
   }
 
+  /** Only the current holder sees the eviction of the lagging one, which has answered the seal. */
+  @Test
+  void reportsALossUnderWireVersion6IfTheLaggingHolderJoinsLate() {
+    startCounters(SimulatedCluster.builder(1, NODE_COUNT).setConfig("wire.max_version", "6"));
+    int laggingHolder = listHolders(4)[1];
+    replicateToOneHolder(4);
+    counters.store.isDown = true;
+    exitNodes(listRunningNodes());
+    statesByNode.put(4, List.of());
+    restartNodes(0, 1, 2, 3, 4);
+    for (int step = 0; step < 1_000_000 && !hasMember(); step++) {
+      cluster.runFor(Duration.ofNanos(10_000));
+    }
+    assertThat(hasMember()).isTrue();
+    assertThat(cluster.getProcess(laggingHolder).getClusterState().isMember()).isFalse();
+
+    cluster.isolate(laggingHolder);
+    counters.runSeconds(8);
+    cluster.heal();
+    counters.runSeconds(10);
+    counters.store.isDown = false;
+    counters.runSeconds(25);
+
+    assertLosses();
+  }
+
+  private boolean hasMember() {
+    return cluster.getProcesses().stream().anyMatch(node -> node.getClusterState().isMember());
+  }
+
   /** Returns the holder with the newest copies of node 4, after stops in one outage. */
   private int restartClusterRepeatedly(int restartCount) {
     startCounters();

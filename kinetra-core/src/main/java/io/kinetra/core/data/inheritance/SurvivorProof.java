@@ -49,15 +49,11 @@ final class SurvivorProof {
   private int foundingViewNumber;
   private long deadlineNanos;
 
-  /** False under wire version 6, in which a copy loses its proof to any newer one. */
-  final boolean toleratesFailures;
-
   private State state = State.INVALID;
 
   private SurvivorProof(View lastView, ClusterState first) {
     this.lastView = lastView;
     selfAddress = first.view().getAddress(first.selfSlot());
-    toleratesFailures = lastView.getWireVersion() >= WireVersions.V7;
   }
 
   /** Proves the copies from before the recovery; {@code first} has the first view after it. */
@@ -105,9 +101,10 @@ final class SurvivorProof {
       }
     }
     Survivor self = new Survivor(selfAddress, view.getJoinId(first.selfSlot()));
-    // The reservations of two wire versions do not compare.
-    boolean hasSameRules = toleratesFailures == (view.getWireVersion() >= WireVersions.V7);
-    if (survivingHosts.contains(self) && hasSameRules && isSingleFailure()) {
+    // Under wire version 6, a survivor without a proof may lower or drop the newest copy.
+    boolean isSupported =
+        Math.min(lastView.getWireVersion(), view.getWireVersion()) >= WireVersions.V7;
+    if (survivingHosts.contains(self) && isSupported && isSingleFailure()) {
       state = State.AWAITED;
       handleView(view);
     }
@@ -115,7 +112,7 @@ final class SurvivorProof {
 
   /** Returns what a recovery from {@code endedView}, this generation's last, can continue. */
   @Nullable PendingProof toPendingProof(View endedView) {
-    if (state == State.INVALID || !toleratesFailures) {
+    if (state == State.INVALID) {
       return null;
     }
     IntSortedSet survivingSlots = new IntAVLTreeSet();
@@ -167,7 +164,7 @@ final class SurvivorProof {
     List<Survivor> failedHosts = survivingHosts.stream().filter(hasFailed).toList();
     survivingHosts.removeIf(hasFailed);
     failedHosts.forEach(host -> survivedSlots.remove(findSlot(host)));
-    if (!failedHosts.isEmpty() && !(toleratesFailures && isSingleFailure())) {
+    if (!failedHosts.isEmpty() && !isSingleFailure()) {
       state = State.INVALID;
     } else if (state == State.AWAITED && joinedHosts.containsAll(survivingHosts)) {
       state = State.VALID;
