@@ -71,7 +71,8 @@ public enum DataMessageType {
   DEMOTE_COPIES(88, false, CopyMessages.DemoteCopies.class),
   COPIES_DEMOTED(89, false, CopyMessages.CopiesDemoted.class),
   SUCCESSOR_QUERY(90, false, InheritanceMessages.SuccessorQuery.class),
-  COPY_SUPERSEDED(91, false, InheritanceMessages.CopySuperseded.class);
+  COPY_SUPERSEDED(91, false, InheritanceMessages.CopySuperseded.class),
+  LOWER_RESERVATION(92, true, RegistryMessages.LowerReservation.class);
 
   private static final @Nullable DataMessageType[] BY_CODE = new DataMessageType[TypeCode.V6_FLAG];
   private static final Map<Class<?>, DataMessageType> BY_CLASS = new LinkedHashMap<>();

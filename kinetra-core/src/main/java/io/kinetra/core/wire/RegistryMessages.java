@@ -1,6 +1,7 @@
 package io.kinetra.core.wire;
 
 import static io.kinetra.core.codec.WireVersions.V6;
+import static io.kinetra.core.codec.WireVersions.V7;
 import static io.kinetra.core.wire.Encoded.Form.FIXED;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL;
 import static io.kinetra.core.wire.Encoded.Form.OPTIONAL_SLOT;
@@ -76,6 +77,10 @@ public final class RegistryMessages {
   /** Withdraws a {@link Reserve}. */
   @Since(V6)
   public record Unreserve(ActorKey key, long token) implements EntryMessage {}
+
+  /** Withdraws each {@link Reserve} of the sender with {@code token} above {@code maxRank}. */
+  @Since(V7)
+  public record LowerReservation(ActorKey key, long token, long maxRank) implements EntryMessage {}
 
   /** The last view in which the name with {@code keyHash} had an owner. */
   public record Ownership(@Encoded(FIXED) long keyHash, int viewNumber) {}

@@ -2,6 +2,7 @@ package io.kinetra.core.data;
 
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.codec.WireReader;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.config.Config;
 import io.kinetra.core.data.link.LinkLayer;
 import io.kinetra.core.data.link.LinkListener;
@@ -12,6 +13,7 @@ import io.kinetra.core.model.Member;
 import io.kinetra.core.model.NodeAddress;
 import io.kinetra.core.model.NodeIdentity;
 import io.kinetra.core.model.SurvivorList;
+import io.kinetra.core.model.TestViews;
 import io.kinetra.core.model.View;
 import io.kinetra.core.wire.DataMessage;
 import io.kinetra.core.wire.DataMessageType;
@@ -68,6 +70,9 @@ public final class LoopFixture {
   /** The members that receive no datagram. */
   public final BitSet unreachableSlots = new BitSet();
 
+  /** The wire version of the views that {@link #installView} installs. */
+  public int wireVersion = WireVersions.OLDEST;
+
   /** What the part under test does in each pass of the loop. */
   public Runnable pollTask = () -> {};
 
@@ -117,7 +122,8 @@ public final class LoopFixture {
             .filter(isMember)
             .mapToObj(slot -> new Member(slot, getAddress(slot), 1, slot, isDraining.test(slot)))
             .toList();
-    View view = new View(number, number, peers.size(), members);
+    View view =
+        TestViews.withWireVersion(new View(number, number, peers.size(), members), wireVersion);
     ShardTable previous = cluster.getShards();
     for (Member member : members) {
       ClusterState state =

@@ -54,6 +54,7 @@ class DataMessageTest {
     return List.of(
         new Golden(new RegistryMessages.Reserve(KEY, 1, true, 2), true, "4c KEY 01 01 02"),
         new Golden(new RegistryMessages.Unreserve(KEY, 1), true, "4d KEY 01"),
+        new Golden(new RegistryMessages.LowerReservation(KEY, 1, 2), true, "5c KEY 01 02"),
         new Golden(
             new InheritanceMessages.IndexPage(host, true, List.of(position)),
             true,

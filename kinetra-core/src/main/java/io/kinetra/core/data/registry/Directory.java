@@ -242,6 +242,8 @@ public final class Directory extends DataComponent {
       }
     } else if (message instanceof RegistryMessages.Unreserve) {
       reservedNames.remove(key, entry);
+    } else if (message instanceof RegistryMessages.LowerReservation lowering) {
+      reservedNames.removeAbove(key, entry, lowering.maxRank());
     } else if (entries.remove(key, entry)) {
       events.onRegistration(
           time.getNowNanos(), key, entry.token(), RegistrationEvent.RELEASE_RECEIVED);

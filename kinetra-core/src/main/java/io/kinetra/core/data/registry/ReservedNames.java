@@ -63,9 +63,13 @@ final class ReservedNames {
   }
 
   void remove(ActorKey key, Entry entry) {
+    removeAbove(key, entry, Long.MIN_VALUE);
+  }
+
+  void removeAbove(ActorKey key, Entry entry, long maxRank) {
     List<Holder> holders = holdersByName.get(key);
     if (holders != null
-        && holders.removeIf(holder -> holder.entry().equals(entry))
+        && holders.removeIf(holder -> holder.entry().equals(entry) && holder.rank() > maxRank)
         && removeDepartedHolders(holders)) {
       holdersByName.remove(key);
     }

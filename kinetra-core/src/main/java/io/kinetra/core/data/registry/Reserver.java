@@ -1,10 +1,12 @@
 package io.kinetra.core.data.registry;
 
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
 import io.kinetra.core.data.ShardedMap;
+import io.kinetra.core.wire.RegistryMessages.LowerReservation;
 import io.kinetra.core.wire.RegistryMessages.Reserve;
 import io.kinetra.core.wire.RegistryMessages.Unreserve;
 import java.util.ArrayList;
@@ -63,8 +65,16 @@ public final class Reserver extends DataComponent {
     // The primary would keep a higher rank for as long as any reservation with its token.
     List<Reserve> remaining =
         reservations.stream().filter(other -> other.token() == reservation.token()).toList();
-    if (remaining.stream().allMatch(other -> other.rank() < reservation.rank())) {
-      sender.send(cluster.getPrimary(key), new Unreserve(key, reservation.token()));
+    long maxRank = remaining.stream().mapToLong(Reserve::rank).max().orElse(-1);
+    if (maxRank >= reservation.rank()) {
+      return;
+    }
+    int primary = cluster.getPrimary(key);
+    if (!remaining.isEmpty() && cluster.getView().getWireVersion() >= WireVersions.V7) {
+      // An older copy's claim could pass between an Unreserve and the following Reserve.
+      sender.send(primary, new LowerReservation(key, reservation.token(), maxRank));
+    } else {
+      sender.send(primary, new Unreserve(key, reservation.token()));
       remaining.forEach(this::send);
     }
   }
