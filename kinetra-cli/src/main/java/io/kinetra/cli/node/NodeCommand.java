@@ -155,14 +155,10 @@ public final class NodeCommand implements Callable<Integer> {
             .addFile(configFile)
             .addEnvironment(System.getenv())
             .addOptions(spec.commandLine().getParseResult());
-    try (KinetraNode node = startNode(settings)) {
+    CompletableFuture<KinetraNode> startedNode = new CompletableFuture<>();
+    try (KinetraNode node = startNode(settings, startedNode)) {
       AtomicInteger statusAfterDrain = addRestartCommands(node);
-      if (!StopSignals.tryInstallHandler(
-          () -> {
-            var unused = node.forceDrain();
-          })) {
-        node.drainOnShutdown();
-      }
+      startedNode.complete(node);
       return node.getTermination()
           .handle(
               (result, failure) -> failure == null ? statusAfterDrain.get() : toExitStatus(failure))
@@ -203,7 +199,9 @@ public final class NodeCommand implements Callable<Integer> {
     return statusAfterDrain;
   }
 
-  private static KinetraNode startNode(Settings settings) throws IOException {
+  /** From the opening of the data directory on, a stop signal waits for {@code startedNode}. */
+  private static KinetraNode startNode(
+      Settings settings, CompletableFuture<KinetraNode> startedNode) throws IOException {
     try {
       JarCopies jars =
           new JarCopies(
@@ -211,7 +209,17 @@ public final class NodeCommand implements Callable<Integer> {
       List<Application> applications = ApplicationLoader.loadApplications(jars.getPaths());
       NodeBuilder builder = configureNode(settings);
       applications.forEach(builder::addApplication);
-      KinetraNode node = startBoth(builder, configureGateway(settings, applications));
+      Gateway.Builder gateway = configureGateway(settings, applications);
+      // The start deletes final_view, which only a stop or a failed start writes back.
+      boolean hasHandler =
+          StopSignals.tryInstallHandler(
+              () -> {
+                var unused = startedNode.thenCompose(KinetraNode::forceDrain);
+              });
+      KinetraNode node = startBoth(builder, gateway);
+      if (!hasHandler) {
+        node.drainOnShutdown();
+      }
       jars.deleteUnusedCopies();
       return node;
     } catch (ResourceUnavailableException | BindException | UnknownHostException e) {
