@@ -144,11 +144,16 @@ abstract class AcceptanceFixture {
     cluster.runUntil("the stop", Duration.ofSeconds(15), () -> cluster.getProcesses().isEmpty());
   }
 
+  /** Fences the wallet's activation. */
+  long readStoredCoins(int index) {
+    byte[] row = store.primary.load(new Writer(kind.name(), "w" + index, Long.MAX_VALUE)).state();
+    return Codecs.LONG.decode(new WireReader().wrap(row));
+  }
+
   void assertStoredCoins(long expected) {
     stopCluster();
     for (int index = 0; index < NAME_COUNT; index++) {
-      byte[] row = store.primary.load(new Writer(kind.name(), "w" + index, Long.MAX_VALUE)).state();
-      assertThat(Codecs.LONG.decode(new WireReader().wrap(row))).isEqualTo(expected);
+      assertThat(readStoredCoins(index)).isEqualTo(expected);
     }
     assertThat(lostStates).isEmpty();
   }

@@ -165,6 +165,43 @@ class RetainedSavesTest extends AcceptanceFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a node that reaches neither the members nor the store cannot write its states",
+      withExceptions = AssertionError.class)
+  void keepsTheSavesOfAHostThatIsCutOffDuringTheAcceptance() throws Exception {
+    startCluster(/* isPlain= */ false);
+    failPrimary();
+    cutOffNode = 2;
+    cluster.isolate(2);
+    runSeconds(12);
+
+    acceptStandby();
+    tellAll();
+    cutOffNode = -1;
+    cluster.heal().runUntilConverged(TIMEOUT);
+    runSeconds(5);
+
+    assertThat(askAll(READ)).containsOnly(15L);
+  }
+
+  @ParameterizedTest(name = "isPlain={0}")
+  @ValueSource(booleans = {false, true})
+  void writesTheSavesOfSuspendedActorsBeforeTheAcceptance(boolean isPlain) throws Exception {
+    startCluster(isPlain);
+    failPrimary();
+    List<Integer> keptIndexes =
+        IntStream.range(0, NAME_COUNT).filter(this::isOnFirstNode).boxed().toList();
+    cluster.crash(1, 2);
+    runSeconds(10);
+
+    store.promoteStandby();
+    runSeconds(3);
+    cluster.getProcesses().get(0).findStoreLink().guard.writeRetainedSaves();
+
+    assertThat(keptIndexes.stream().map(this::readStoredCoins)).isNotEmpty().containsOnly(15L);
+  }
+
+  @Test
   void stopsNoActorWhoseWriteIsPendingAtTheAcceptance() throws Exception {
     startCluster(/* isPlain= */ false);
     failPrimary();

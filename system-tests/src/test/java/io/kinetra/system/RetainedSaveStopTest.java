@@ -9,6 +9,7 @@ import io.kinetra.api.ActorContext;
 import io.kinetra.api.ActorKind;
 import io.kinetra.api.Codecs;
 import io.kinetra.api.Outcome;
+import io.kinetra.api.Placement;
 import io.kinetra.api.Reply;
 import io.kinetra.api.StartReason;
 import io.kinetra.node.EmbeddedCluster;
@@ -83,16 +84,38 @@ class RetainedSaveStopTest {
         && ok.value();
   }
 
+  private EmbeddedCluster createCluster(int nodeCount) throws IOException {
+    FailingStore store = new FailingStore();
+    return new EmbeddedCluster(
+        nodeCount,
+        builder -> {
+          store.configure(builder);
+          builder.addKind(kind);
+        });
+  }
+
+  @Test
+  void namesAnImmovableActorWhoseSaveAForcedDrainDrops() throws Exception {
+    try (EmbeddedCluster cluster = createCluster(2)) {
+      KinetraNode node = cluster.startAll(builder -> builder).get(1);
+      for (String name : List.of("idle", "busy")) {
+        waitUntil(
+            () -> node.create(kind.getRef(name), Placement.LOCAL).join() instanceof Outcome.Ok);
+        waitUntil(() -> tryAsk(node, name, "text"));
+      }
+      isDown = true;
+      assertThat(tryAsk(node, "busy", "first")).isFalse();
+
+      assertThatThrownBy(() -> node.forceDrain().join())
+          .cause()
+          .isInstanceOf(IncompleteDrainException.class)
+          .hasMessageContainingAll("note/idle", "may lack its saved state");
+    }
+  }
+
   @Test
   void namesTheActorsWhoseRetainedSavesAStopDrops() throws Exception {
-    FailingStore store = new FailingStore();
-    try (EmbeddedCluster cluster =
-        new EmbeddedCluster(
-            1,
-            builder -> {
-              store.configure(builder);
-              builder.addKind(kind);
-            })) {
+    try (EmbeddedCluster cluster = createCluster(1)) {
       KinetraNode node = cluster.startAll(builder -> builder).get(0);
       waitUntil(() -> tryAsk(node, "ended", "text") && tryAsk(node, "running", "text"));
       isDown = true;

@@ -229,6 +229,6 @@ public final class Call<T> extends Input implements Output {
 
   /** See {@link #RETAIN_EFFECT_NAME}. */
   public boolean isRetention() {
-    return type == Type.EFFECT && getEffect().name().equals(RETAIN_EFFECT_NAME);
+    return type == Type.EFFECT && getEffect().name().startsWith(RETAIN_EFFECT_NAME);
   }
 }

@@ -20,6 +20,7 @@ public final class HandOver extends Input {
   private static final int STATE_HEAP_DIVISOR = 4;
 
   private static final int MAX_DEFERRED_BYTES = 4 << 20;
+  private static final String DOUBTFUL_SAVE = "the checkpoint store may lack its saved state";
   private static final String AWAITING_OUTCOMES = "it awaited the outcomes of calls";
 
   private final HandOverRequest request;
@@ -271,9 +272,17 @@ public final class HandOver extends Input {
               false,
               loss == null ? "it has unhandled messages, and no state to move them with" : loss));
     } else if (!request.isForced() && holdsDoubtfulSave(activation)) {
-      activation.emit(new Output.Declined(true, "the checkpoint store may lack its saved state"));
+      activation.emit(new Output.Declined(true, DOUBTFUL_SAVE));
     } else {
-      ActivationLifecycle.end(activation, StopReason.SHUTDOWN, null, null, loss);
+      // A stop of all hosts drops such saves on purpose, as for the restore of a backup.
+      boolean dropsSave =
+          request.mode() == HandOverRequest.Mode.MOVE_OR_SHUT_DOWN && holdsDoubtfulSave(activation);
+      ActivationLifecycle.end(
+          activation,
+          StopReason.SHUTDOWN,
+          null,
+          null,
+          loss == null && dropsSave ? DOUBTFUL_SAVE : loss);
     }
   }
 

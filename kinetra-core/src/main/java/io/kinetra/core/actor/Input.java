@@ -35,7 +35,8 @@ public abstract class Input {
   public final boolean isUrgent() {
     return this instanceof Suspend
         || this instanceof Resume
-        || (this instanceof Stop stop && stop.reason == StopReason.LOST);
+        || (this instanceof Stop stop && stop.reason == StopReason.LOST)
+        || (this instanceof ClaimCheck check && check.cause == ClaimCheck.Cause.REFUSAL);
   }
 
   /** Returns whether a write to the checkpoint store, or a restore, waits for this input. */

@@ -17,7 +17,7 @@ final class ActorMailbox extends Mailbox {
 
   final HostedActor actor;
 
-  /** A suspension or loss, which goes before all other inputs. */
+  /** A suspension, a loss or the check of a refusal, which goes before all other inputs. */
   @Nullable Input urgentInput;
 
   /** Learns whether the actor has started. */

@@ -277,13 +277,14 @@ final class ClaimChecks extends DataComponent {
     if (cluster.getState().isMember() && acceptances.areSavesInDoubt()) {
       forwarder.probeOwnStore(); // An idle node would otherwise stay in doubt.
     }
-    if (!cluster.isLeased() || cluster.isDraining()) {
+    if ((!cluster.isLeased() && cause != Cause.REFUSAL) || cluster.isDraining()) {
       return;
     }
     if (isRoundDue()) {
       startRound(Cause.PERIOD);
     }
-    int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / cluster.getView().getMemberCount());
+    int memberCount = Math.max(1, cluster.getView().getMemberCount());
+    int maxCount = Math.max(1, MAX_CLUSTER_CHECKS_PER_STEP / memberCount);
     for (int count = 0, keyCount = 0;
         count < maxCount && keyCount < MAX_KEYS_PER_STEP && !uncheckedKeys.isEmpty();
         keyCount++) {
@@ -309,7 +310,15 @@ final class ClaimChecks extends DataComponent {
             case REFUSAL -> acceptances.getEpochNumber();
             default -> 0;
           };
-      mailboxes.addFirst(actor, new Input.ClaimCheck(actorCause, number, stores::openSession));
+      Input check = new Input.ClaimCheck(actorCause, number, stores::openSession);
+      if (check.isUrgent()) {
+        // It also reaches a suspended actor, which a recovery ends only after the acceptance.
+        ActorMailbox mailbox = mailboxes.getMailbox(actor);
+        mailbox.urgentInput = mailbox.urgentInput == null ? check : mailbox.urgentInput;
+        mailboxes.schedule(mailbox);
+      } else {
+        mailboxes.addFirst(actor, check);
+      }
     }
   }
 
