@@ -208,7 +208,7 @@ class ClusterCommandTest {
             .contains("2 clusters");
       }
       assertThat(runCommand(ExitStatus.SUCCESS, "cluster", "status", "--seeds=" + firstAddress))
-          .containsPattern("1\\.4\\.2 +4-7 +host")
+          .containsPattern("1\\.4\\.2 +6-7 +host")
           .contains("Warning: the machine of " + firstAddress + " has 1 of 1 members");
     }
   }
