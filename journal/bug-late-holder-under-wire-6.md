@@ -15,3 +15,4 @@ That is the mutant `DROP_UNPROVEN_COPY` of [the model](bug-k08-missed-change-of-
 **Test.** `SurvivorProofTest.reportsALossUnderWireVersion6IfTheLaggingHolderJoinsLate`.
 
 **Cost.** Until `cluster upgrade`, a state that only the survivors together could prove is reported as lost, as by release 0.4.0.
+The S11 checker reports such a loss. The expected failure is `SurvivorProofTest.continuesAfterAStopOfAllNodesUnderWireVersion6`.

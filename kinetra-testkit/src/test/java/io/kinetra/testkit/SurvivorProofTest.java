@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes exit before any holder is demoted, so only their files together prove the states. */
 class SurvivorProofTest {
@@ -472,6 +473,19 @@ class SurvivorProofTest {
     counters.runSeconds(25);
 
     assertLosses();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Wire version 6 has no survivors' proof",
+      withExceptions = AssertionError.class)
+  void continuesAfterAStopOfAllNodesUnderWireVersion6() {
+    startCounters(SimulatedCluster.builder(1, NODE_COUNT).setConfig("wire.max_version", "6"));
+
+    restartCluster();
+    counters.runSeconds(25);
+
+    assertStates(2);
   }
 
   private boolean hasMember() {
