@@ -41,6 +41,11 @@ public final class DurableKind<S, M, R> {
     }
 
     @Override
+    public byte[] markSendersInDoubt(byte[] state, long nowSeconds, long acceptedNumber) {
+      return ReplicaRows.markSendersInDoubt(state, nowSeconds, acceptedNumber);
+    }
+
+    @Override
     public void configure(ApplicationBuilder builder) {
       builder.addSharedType(ApplicationCatalog.describeDurableState(name), stateCodec);
       builder.addSharedType(

@@ -11,6 +11,7 @@ import io.kinetra.core.actor.ReplicaEffects.RowClaim;
 import io.kinetra.core.actor.ReplicaEffects.RowWrite;
 import io.kinetra.core.actor.ReplicaEffects.WrittenRow;
 import io.kinetra.core.codec.IncompatibleSchemaException;
+import io.kinetra.core.codec.MalformedMessageException;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.Loaded;
@@ -96,6 +97,16 @@ final class ReplicaRows {
             .writeVarLong(row.token())
             .writeVarLong(row.sequence()),
         state.length);
+  }
+
+  /** Returns {@code state} itself if this release cannot read it, so that it is still written. */
+  static byte[] markSendersInDoubt(byte[] state, long nowSeconds, long acceptedNumber) {
+    try {
+      StoredState stored = state.length == 0 ? StoredState.DELETED : StoredState.fromBytes(state);
+      return stored.withSendersInDoubt(nowSeconds, acceptedNumber).toBytes();
+    } catch (IncompatibleSchemaException | MalformedMessageException unreadable) {
+      return state;
+    }
   }
 
   static byte @Nullable [] toNullable(byte[] state) {

@@ -16,6 +16,7 @@ import io.kinetra.core.actor.ThreadAbandonedError;
 import io.kinetra.core.codec.WireReader;
 import io.kinetra.core.codec.WireWriter;
 import io.kinetra.store.CheckpointStore.WakeUp;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,7 +92,27 @@ final class RestoredActor<S, M, R> extends StateContext<S, M, R> {
   }
 
   void handleAcceptance(boolean areSendersInDoubt) {
-    runCallback(() -> saveAgain(areSendersInDoubt));
+    if (!isEnding()) {
+      runCallback(() -> saveAgain(areSendersInDoubt));
+    } else if (areSendersInDoubt && !definition.isReplicated()) {
+      runGuarded(this::markLastWrite); // The node marks each row of a replicated actor.
+    }
+  }
+
+  /** Requires a further version with the mark, because the write in flight may have succeeded. */
+  private void markLastWrite() {
+    if (!isFailing()) {
+      saveAgain(/* areSendersInDoubt= */ true);
+      getStopSequence().requireVersion(state.getVersion());
+    } else if (writer.hasPendingVersion()) {
+      EncodedVersion last = writer.encodeCurrentVersion();
+      StoredState marked =
+          Objects.requireNonNullElse(last.state(), StoredState.DELETED)
+              .withSendersInDoubt(getWallTime().getEpochSecond(), claim.epochNumber);
+      writer.setCompleted(new EncodedVersion(last.version() + 1, marked, last.wakeUp()));
+      writer.freeze();
+    }
+    writer.flush();
   }
 
   /** No output of a replicated actor waits for this write, because its copies have the state. */

@@ -29,6 +29,7 @@ final class StopSequence<S, M, R> {
   private final OutputGate gate;
   private final StoreClaim claim;
   private Step step = Step.BEFORE_CALLBACK;
+  private long requiredVersion;
 
   StopSequence(RestoredActor<S, M, R> owner) {
     this.owner = owner;
@@ -41,6 +42,11 @@ final class StopSequence<S, M, R> {
 
   boolean isPostponed() {
     return step == Step.POSTPONED;
+  }
+
+  /** Makes the actor's own stop wait for {@code version}, even if it is an output already. */
+  void requireVersion(long version) {
+    requiredVersion = version;
   }
 
   /** Makes the actor's own stop the last output of the running callback. */
@@ -179,8 +185,16 @@ final class StopSequence<S, M, R> {
     writer.persistStreams(); // A sender whose acknowledgement is dropped would start it again.
     flushBefore(
         state.hasOutbox()
-            ? () -> owner.getOutboxSender().finishBefore(() -> flushBefore(context::stop))
-            : context::stop);
+            ? () -> owner.getOutboxSender().finishBefore(() -> flushBefore(this::stopOnceDurable))
+            : this::stopOnceDurable);
+  }
+
+  private void stopOnceDurable() {
+    if (requiredVersion > writer.getDurableVersion()) {
+      flushBefore(this::stopOnceDurable);
+    } else {
+      context.stop();
+    }
   }
 
   /** Runs {@code stop} once the state is durable and all outputs have left. */

@@ -40,6 +40,12 @@ class LoggedActor<M, R> implements Actor<M, R> {
     }
 
     @Override
+    public byte[] markSendersInDoubt(byte[] state, long nowSeconds, long acceptedNumber) {
+      return ((ReplicaEffects.Factory) kind.factory())
+          .markSendersInDoubt(state, nowSeconds, acceptedNumber);
+    }
+
+    @Override
     public void configure(ApplicationBuilder builder) {
       if (kind.factory() instanceof Application parts) {
         new LoggedApplication(parts, node, log).configure(builder);

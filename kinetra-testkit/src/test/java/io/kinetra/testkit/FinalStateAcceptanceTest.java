@@ -3,8 +3,10 @@ package io.kinetra.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.kinetra.api.FinalStatePolicy;
+import io.kinetra.api.Outcome;
 import io.kinetra.core.data.ledger.FinalState;
 import io.kinetra.core.data.ledger.LastStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -55,6 +57,27 @@ class FinalStateAcceptanceTest extends AcceptanceFixture {
 
     assertThat(askAll(READ)).containsOnly(policy == FinalStatePolicy.DISCARD ? 10L : 15L);
     assertThat(lostStates).hasSize(policy == FinalStatePolicy.KEEP ? 0 : NAME_COUNT);
+  }
+
+  /** The standby has the payment in the outbox of a sender that has stopped since. */
+  @Test
+  void repeatsNoDurableMessageToAKeptFinalState() throws Exception {
+    definition = definition.withReplication();
+    startCluster(3);
+    ask("payer", PAY);
+    cluster.runFor(Duration.ofMillis(300));
+    store.isStandbyLagging = true;
+    ask("payer", STOP);
+    runSeconds(3);
+    store.isDown = true;
+    runSeconds(2);
+    restartWithFinalStates();
+
+    acceptStandby(FinalStatePolicy.KEEP);
+    runSeconds(30);
+
+    assertThat(ask("w0", READ)).isEqualTo(15);
+    assertThat(deliveryFailures).singleElement().isInstanceOf(Outcome.Unknown.class);
   }
 
   /** No process that writes the files has ever read the store. */

@@ -25,6 +25,9 @@ public final class ReplicaEffects {
 
     /** Returns whether its actors start again without a message, until they call {@code stop}. */
     boolean isRestarted();
+
+    /** Applies {@link InputSessions#markSendersInDoubt} to a row's {@code state}. */
+    byte[] markSendersInDoubt(byte[] state, long nowSeconds, long acceptedNumber);
   }
 
   /**

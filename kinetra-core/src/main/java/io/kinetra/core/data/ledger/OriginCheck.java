@@ -5,7 +5,6 @@ import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.data.AcceptanceTracker;
 import io.kinetra.core.data.ledger.Origin.Evidence;
 import io.kinetra.core.data.replica.ReplicaRecord;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,7 @@ final class OriginCheck {
         || !hasRowGoneBack
         || priorToken > originToken
         || !remnant.hasState()
-        || Arrays.equals(copy.state(), stored.state())) {
+        || row.marker.areEqualExceptMark(copy.state(), stored.state())) {
       return null;
     }
     boolean isCopyNewer =

@@ -90,7 +90,7 @@ final class Replica implements RowClient.Listener {
     copies = owner.copies;
     records = new RecordWriter(owner, key, token, this::advance);
     wakeUps = new WakeUpTracker(owner, owner.isRestarted(claim.kind()));
-    row = owner.createRowClient(actor, claim, writeCount, this);
+    row = owner.createRowClient(actor, claim, writeCount, origin, this);
     groupHash = key.hashCode();
     if (origin != null) {
       CopyHeader header = CopyHeader.decode(origin.record().metadata());
@@ -422,7 +422,7 @@ final class Replica implements RowClient.Listener {
     Call<?> call = restoreCall;
     if (call != null) {
       restoreCall = null;
-      call.finish(owner.createRestoreResult(result, claimToken, row.isNameUnused(), state));
+      call.finish(owner.createRestoreResult(result, claimToken, row, state));
     }
   }
 

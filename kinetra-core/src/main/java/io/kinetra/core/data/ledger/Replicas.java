@@ -35,7 +35,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -58,6 +60,7 @@ public final class Replicas extends DataComponent {
   private final LongSupplier wallOffsetNanos;
   private final List<String> restartedKindNames;
   private final IntList replicatedKindIds;
+  private final Map<String, ReplicaEffects.Factory> factoriesByKind = new HashMap<>(0);
   private final HostSelector hosts = new HostSelector(cluster);
   final String nodeAddress;
   final RowWriteBudget writeBudget;
@@ -109,6 +112,11 @@ public final class Replicas extends DataComponent {
             .filter(ApplicationCatalog::isRestarted)
             .map(ActorKind::name)
             .toList();
+    for (ActorKind<?, ?> kind : catalog.getKinds()) {
+      if (kind.factory() instanceof ReplicaEffects.Factory factory) {
+        factoriesByKind.put(kind.name(), factory);
+      }
+    }
     replicatedKindIds =
         IntArrayList.toList(
             catalog.listReplicatedKindNames().stream().mapToInt(ActorKey::computeKindId));
@@ -345,13 +353,19 @@ public final class Replicas extends DataComponent {
   }
 
   RowClient createRowClient(
-      MovableActor actor, RowClaim claim, long writeCount, RowClient.Listener listener) {
+      MovableActor actor,
+      RowClaim claim,
+      long writeCount,
+      @Nullable Origin origin,
+      RowClient.Listener listener) {
     Consumer<Call<?>> starter =
         call -> {
           call.rowOwner = (ActivationRecord) actor;
           effectStarter.accept(call);
         };
-    return new RowClient(time, starter, claim, writeCount, writeBudget, listener);
+    ReplicaEffects.Factory factory = Objects.requireNonNull(factoriesByKind.get(claim.kind()));
+    AcceptanceMarker marker = new AcceptanceMarker(this, factory, origin);
+    return new RowClient(time, starter, claim, writeCount, writeBudget, marker, listener);
   }
 
   public boolean isReplicated(int kindId) {
@@ -375,9 +389,11 @@ public final class Replicas extends DataComponent {
     return new Outcome.Ok<>(encodedValue, nodeAddress, 0);
   }
 
-  Outcome<?> createRestoreResult(Verdict verdict, long claimToken, boolean isUnused, byte[] state) {
-    long token = isUnused && verdict == Verdict.PROVEN ? Restored.UNUSED_NAME : claimToken;
-    Restored restored = new Restored(verdict, token, state);
+  Outcome<?> createRestoreResult(Verdict verdict, long claimToken, RowClient row, byte[] state) {
+    long token =
+        row.isNameUnused() && verdict == Verdict.PROVEN ? Restored.UNUSED_NAME : claimToken;
+    Restored restored =
+        new Restored(verdict, token, state.length == 0 ? state : row.marker.markState(state));
     return createResult(Codecs.toBytes(ReplicaEffects.RESTORE.outputCodec(), restored));
   }
 

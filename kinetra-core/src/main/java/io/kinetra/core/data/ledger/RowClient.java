@@ -35,6 +35,7 @@ final class RowClient {
   private final RowClaim claim;
   private final Listener listener;
   private final RowWriteBudget budget;
+  final AcceptanceMarker marker;
   private long writeCount;
   private long retryNanos = MIN_RETRY_NANOS;
   private @Nullable Call<?> pendingCall;
@@ -48,6 +49,7 @@ final class RowClient {
       RowClaim claim,
       long writeCount,
       RowWriteBudget budget,
+      AcceptanceMarker marker,
       Listener listener) {
     this.time = time;
     this.effectStarter = effectStarter;
@@ -55,6 +57,7 @@ final class RowClient {
     isNameNew = writeCount == ReplicaEffects.Restore.UNUSED_NAME;
     this.writeCount = Math.max(0, writeCount);
     this.budget = budget;
+    this.marker = marker;
     this.listener = listener;
   }
 
@@ -75,6 +78,7 @@ final class RowClient {
           loaded -> {
             boolean isAbsent = !loaded.row().isOpen() && loaded.row().state().length == 0;
             isNameNew = origin == null && (loaded.isNew() || (isNameNew && isAbsent));
+            marker.handleLoad();
             callback.accept(loaded);
           });
       return;
@@ -82,9 +86,9 @@ final class RowClient {
     RowClaim originClaim =
         new RowClaim(claim.kind(), claim.name(), origin.record().token(), last.claimId());
     Row content = new Row(0, 0, origin.record().state());
-    startEffect(
-        ReplicaEffects.WRITE_ROW,
+    startWrite(
         new RowWrite(originClaim, last.writeNumber(), content, wakeUps.createFacts(last)),
+        /* isAwaited= */ true,
         written -> {
           hasWrittenOrigin = true;
           listener.onStoreRetry();
@@ -113,10 +117,29 @@ final class RowClient {
 
   /** Unless {@code isAwaited}, the write yields to others, until {@link #raisePriorityIf}. */
   void writeRow(Row row, WakeUpFacts facts, boolean isAwaited, Consumer<WrittenRow> callback) {
-    RowWrite write = new RowWrite(claim, ++writeCount, row, facts);
-    Call<?> call = Call.createEffectCall(ReplicaEffects.WRITE_ROW, write);
+    startWrite(new RowWrite(claim, ++writeCount, row, facts), isAwaited, callback);
+  }
+
+  /** The node may learn of an acceptance from the result, and then repeats the write, marked. */
+  private void startWrite(RowWrite write, boolean isAwaited, Consumer<WrittenRow> callback) {
+    long acceptedNumber = marker.getAcceptedNumber();
+    Row row = write.row();
+    Row marked = new Row(row.token(), row.sequence(), marker.markState(row.state()));
+    Call<?> call =
+        Call.createEffectCall(
+            ReplicaEffects.WRITE_ROW,
+            new RowWrite(write.claim(), write.writeNumber(), marked, write.facts()));
     call.isBackground = !isAwaited;
-    startCall(ReplicaEffects.WRITE_ROW, call, callback);
+    startCall(
+        ReplicaEffects.WRITE_ROW,
+        call,
+        written -> {
+          if (written.isOwner() && marker.getAcceptedNumber() > acceptedNumber) {
+            startWrite(write, /* isAwaited= */ true, callback);
+          } else {
+            callback.accept(written);
+          }
+        });
   }
 
   /**
