@@ -40,3 +40,21 @@ No layout changes, so a rollback to 0.4.0 reads all of it. An activation gets th
 
 **Cost.** Five more bytes for each stream and transmission, and one more write at the receiver for a restored stream without a session. A message from before an acceptance ends as `Unknown` if its sender crashes before it has saved its session.
 A stream that release 0.4.0 has created names no epoch, and can still repeat.
+
+## A write without a running actor
+
+**Found by** an independent, model-run test, and by the search with accounts. A receiver that threw or stopped during the refusal, and a replicated receiver's final or retained state, got a payment twice.
+
+**Cause.** Only a callback of a running actor set the mark. These states reach the accepted database after the last callback.
+
+**Fix.** The two kinds of write share no path on which the node knows the state's age, and a field in the store's calls would change the messages between members. So there are two places:
+
+- The node marks each row write and each restore of a replicated state that may precede the acceptance (`AcceptanceMarker`). It repeats a write during which it learns of one. An open row stays open, so this accepts no loss.
+  The comparison of a copy with a complete row ignores the mark, which would otherwise look like a lost change.
+- An ending actor without replication requires one more version, with the mark, and its stop or failure waits for that (`RestoredActor.markLastWrite`). After an exception, the mark is added to the encoded version.
+
+**Tests.** `EndingReceiverTest`, `FinalStateAcceptanceTest.repeatsNoDurableMessageToAKeptFinalState`, and the former expected failure of `AccountFailureTest`.
+
+**Cost.** Each row write of a replica that has run through an acceptance copies its state twice more. A final state whose process had refused a database, seen an acceptance or known no epoch gets the mark of the store's latest acceptance, even if it is younger. No format changes.
+
+**Not reproduced.** By reading, two writes may still lack the mark: the final write of an actor without replication that has stopped as `SHUTDOWN` before the acceptance, and `writeMigratedState` at such a stop. One attempt at the first, with a single node, repeated no message.

@@ -95,12 +95,10 @@ No schedule deploys a changed kind.
 |---|---|
 | `heir-misses-acceptance` | [Fixed](bug-heir-misses-acceptance.md) |
 | `holder-copy-precedes-accepted-row` | [Fixed](bug-holder-copy-precedes-accepted-row.md) |
-| `final-state-lacks-acceptance` | Open (S12). A replicated receiver's node stops or is evicted around the acceptance. Its state reaches the accepted row without running the actor, so it never doubts its senders, and a sender that has gone back pays again. 6 of 24 seeds fail |
+| `final-state-lacks-acceptance` | [Fixed](bug-k16-accept-repeats-durable-message.md#a-write-without-a-running-actor) |
 | `second-crash-after-stop` | Open (S11), not traced. One of two hosts crashes during its stop, and again 6 s later. An intact state is announced as lost. 2 of 184 seeds fail |
 | `slow-handler-on-slow-node` | [Open](bug-slow-handler-on-slow-node.md) (S9) |
 | `stale-disk-of-single-node` | Open (P3), not traced. A single node with a store restarts from a stale disk with a lower generation. 8 of 16 seeds fail |
 
 `AccountFailureTest` runs the open ones as expected failures. After both fixes, 200 seeds from 9130000001 with 2 to 6 nodes had three failures: 58 and 134 repeated a payment, and 15 was the short wait above.
 The trace of 134 shows the cause of `final-state-lacks-acceptance`, and 58 shrinks to a schedule like it.
-
-No fix of that bug was attempted. The activation that only writes the row could set the mark, but it gets the verdict `FINISHED` also for a doubtful state, whose loss a write would accept.

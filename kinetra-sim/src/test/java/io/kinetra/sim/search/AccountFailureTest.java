@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The open bugs that the search has found with accounts. */
+/** The bugs that the search has found with accounts. */
 class AccountFailureTest {
   private static final Path DIRECTORY = Path.of("src", "test", "resources", "open-failures");
 
@@ -26,7 +26,6 @@ class AccountFailureTest {
   private static final int RARE_SEED_COUNT = 1500;
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void repeatsNoDurableMessageToAFinalStateAfterAnAcceptance() throws IOException {
     assertThat(findViolation("final-state-lacks-acceptance", "(CREDIT) twice")).isEmpty();
   }
