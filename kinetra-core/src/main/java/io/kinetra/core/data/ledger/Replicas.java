@@ -35,7 +35,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,7 +60,7 @@ public final class Replicas extends DataComponent {
   private final LongSupplier wallOffsetNanos;
   private final List<String> restartedKindNames;
   private final IntList replicatedKindIds;
-  private final Map<String, ReplicaEffects.Factory> factoriesByKind = new HashMap<>(0);
+  private final Map<String, ReplicaEffects.Factory> factoriesByKind = new LinkedHashMap<>(0);
   private final HostSelector hosts = new HostSelector(cluster);
   final String nodeAddress;
   final RowWriteBudget writeBudget;
