@@ -43,6 +43,18 @@ class ReplicatedRecoveryTest {
     assertContinuesAfterRestart(0);
   }
 
+  @Test
+  void survivesTheCrashOfTheOlderOfTwoHostsUnderWireVersion6() {
+    try (SimulatedCluster started =
+        counters.start(SimulatedCluster.builder(1, 2).setConfig("wire.max_version", "6"))) {
+      cluster = started;
+      names = counters.startCounters(20);
+      counters.runSeconds(1);
+
+      assertContinuesAfterRestart(0);
+    }
+  }
+
   @SimulationTest(seedCount = 3)
   void survivesTheCrashOfTheZoneWithTheQuorum(SimulationRun run) {
     startCounters(run, 8, 2);

@@ -477,7 +477,7 @@ class SurvivorProofTest {
 
   @Test
   @ExpectedToFail(
-      value = "Wire version 6 has no survivors' proof",
+      value = "K8: under wire version 6, no survivors' proof outlasts a stop",
       withExceptions = AssertionError.class)
   void continuesAfterAStopOfAllNodesUnderWireVersion6() {
     startCounters(SimulatedCluster.builder(1, NODE_COUNT).setConfig("wire.max_version", "6"));

@@ -4,6 +4,7 @@ import io.kinetra.api.Refusal;
 import io.kinetra.core.actor.Call;
 import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.codec.ActorKey;
+import io.kinetra.core.codec.WireVersions;
 import io.kinetra.core.data.DataComponent;
 import io.kinetra.core.data.DataContext;
 import io.kinetra.core.data.ShardTable;
@@ -199,8 +200,12 @@ public final class Inheritances extends DataComponent {
     finalStates = List.of();
   }
 
+  /** Under wire version 6 only a process's memory proves copies, as in release 0.4.0. */
   private @Nullable FinalView findFinalView() {
-    return finalStates.isEmpty() ? null : finalStates.get(0).view();
+    FinalView finalView = finalStates.isEmpty() ? null : finalStates.get(0).view();
+    return finalView != null && finalView.view().getWireVersion() >= WireVersions.V7
+        ? finalView
+        : null;
   }
 
   /** Takes the states of this member's previous process, and then any others, before a view. */

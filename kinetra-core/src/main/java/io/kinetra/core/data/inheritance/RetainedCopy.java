@@ -72,13 +72,16 @@ final class RetainedCopy {
   }
 
   /**
-   * Copies compete by rank, below an heir's reservation of the same activation. Release 0.4.0
-   * reserves its final states without a rank, and drops them if they lose for long, so a doubtful
-   * one ranks below those while {@code mayHaveUnrankedRival}.
+   * Copies compete by rank, below an heir's reservation of the same activation. Under wire version
+   * 6, the survivors of a recovery compete under the record's token instead. Release 0.4.0 reserves
+   * its final states without a rank, and drops them if they lose for long, so a doubtful one ranks
+   * below those while {@code mayHaveUnrankedRival}.
    */
   Reserve createReservation(boolean mayHaveUnrankedRival) {
     long token = remnant.record().token();
-    if (isDiscardEvidence()) {
+    if (survivorProof != null && !survivorProof.toleratesFailures) {
+      return new Reserve(getKey(), token, /* isTakeover= */ false, remnant.getRank());
+    } else if (isDiscardEvidence()) {
       return new Reserve(getKey(), token, /* isTakeover= */ false);
     }
     boolean isYielding =
@@ -98,7 +101,9 @@ final class RetainedCopy {
    * failed. Any other winner shows that the activation had a successor.
    */
   boolean keepsProofBeside(long winnerToken) {
-    return survivorProof != null && winnerToken < remnant.record().token();
+    return survivorProof != null
+        && survivorProof.toleratesFailures
+        && winnerToken < remnant.record().token();
   }
 
   /** Gives up the proofs that depend on other members, or on the present generation. */

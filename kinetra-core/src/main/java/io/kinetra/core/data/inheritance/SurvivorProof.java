@@ -49,11 +49,15 @@ final class SurvivorProof {
   private int foundingViewNumber;
   private long deadlineNanos;
 
+  /** False under wire version 6, in which a copy loses its proof to any newer one. */
+  final boolean toleratesFailures;
+
   private State state = State.INVALID;
 
   private SurvivorProof(View lastView, ClusterState first) {
     this.lastView = lastView;
     selfAddress = first.view().getAddress(first.selfSlot());
+    toleratesFailures = lastView.getWireVersion() >= WireVersions.V7;
   }
 
   /** Proves the copies from before the recovery; {@code first} has the first view after it. */
@@ -101,10 +105,9 @@ final class SurvivorProof {
       }
     }
     Survivor self = new Survivor(selfAddress, view.getJoinId(first.selfSlot()));
-    // Under wire version 6, a survivor without a proof may lower or drop the newest copy.
-    boolean isSupported =
-        Math.min(lastView.getWireVersion(), view.getWireVersion()) >= WireVersions.V7;
-    if (survivingHosts.contains(self) && isSupported && isSingleFailure()) {
+    // The reservations of two wire versions do not compare.
+    boolean hasSameRules = toleratesFailures == (view.getWireVersion() >= WireVersions.V7);
+    if (survivingHosts.contains(self) && hasSameRules && isSingleFailure()) {
       state = State.AWAITED;
       handleView(view);
     }
@@ -112,7 +115,7 @@ final class SurvivorProof {
 
   /** Returns what a recovery from {@code endedView}, this generation's last, can continue. */
   @Nullable PendingProof toPendingProof(View endedView) {
-    if (state == State.INVALID) {
+    if (state == State.INVALID || !toleratesFailures) {
       return null;
     }
     IntSortedSet survivingSlots = new IntAVLTreeSet();
@@ -164,7 +167,7 @@ final class SurvivorProof {
     List<Survivor> failedHosts = survivingHosts.stream().filter(hasFailed).toList();
     survivingHosts.removeIf(hasFailed);
     failedHosts.forEach(host -> survivedSlots.remove(findSlot(host)));
-    if (!failedHosts.isEmpty() && !isSingleFailure()) {
+    if (!failedHosts.isEmpty() && !(toleratesFailures && isSingleFailure())) {
       state = State.INVALID;
     } else if (state == State.AWAITED && joinedHosts.containsAll(survivingHosts)) {
       state = State.VALID;
