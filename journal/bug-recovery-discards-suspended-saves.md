@@ -9,7 +9,7 @@
 
 **Wrong guess.** The first fix made the acceptance wait until no actor was suspended. On real nodes that never ended: a recovered view awaits the store's token floor, and those actors ended only after the acceptance.
 
-**Still open.** The forced drain reports these saves, and does not keep them. A host that reaches neither the members nor the store during the acceptance loses its saves; `keepsTheSavesOfAHostThatIsCutOffDuringTheAcceptance` is the expected failure.
+**Still open.** The forced drain reports these saves, and does not keep them (`keepsTheCheckpointsOfImmovableActorsInAForcedDrain`). A host that reaches neither the members nor the store during the acceptance loses its saves; `keepsTheSavesOfAHostThatIsCutOffDuringTheAcceptance` is the expected failure.
 The limits of the round apply to suspended actors too.
 
 **Cost.** A suspended actor's codec runs once in each round.

@@ -24,8 +24,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RetainedSavesTest extends AcceptanceFixture {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+  private boolean isMovable = true;
+
   /** Restores in every start, so that a move carries nothing of its own. */
-  private static final class PlainWallet implements Actor<Long, Long> {
+  private final class PlainWallet implements Actor<Long, Long> {
     private Checkpoints<Long> checkpoints;
     private long coins;
 
@@ -55,7 +57,7 @@ class RetainedSavesTest extends AcceptanceFixture {
 
     @Override
     public byte[] saveState() {
-      return new byte[0];
+      return isMovable ? new byte[0] : null;
     }
 
     @Override
@@ -199,6 +201,21 @@ class RetainedSavesTest extends AcceptanceFixture {
     cluster.getProcesses().get(0).findStoreLink().guard.writeRetainedSaves();
 
     assertThat(keptIndexes.stream().map(this::readStoredCoins)).isNotEmpty().containsOnly(15L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a forced drain only reports the save in doubt of an actor without saveState",
+      withExceptions = AssertionError.class)
+  void keepsTheCheckpointsOfImmovableActorsInAForcedDrain() throws Exception {
+    isMovable = false;
+    startCluster(/* isPlain= */ true);
+    refuseStandby();
+
+    cluster.forceLeave(2);
+    runSeconds(15);
+
+    assertThat(acceptAndReadAll()).containsOnly(15L);
   }
 
   @Test
