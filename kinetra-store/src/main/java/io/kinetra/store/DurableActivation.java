@@ -294,7 +294,7 @@ final class DurableActivation<S, M, R>
             clearSavedMark();
           };
       inputGate = new InputGate(context, this::stopUnlessStateIsUnsaved);
-      inputGate.setClosed(true);
+      inputGate.closeForRestore();
       holdTimer =
           context.schedule(
               StoreClaim.getTimeouts(context).getRestoreNanos(),
@@ -409,6 +409,7 @@ final class DurableActivation<S, M, R>
     private void complete(byte @Nullable [] bytes, StateRewriter rewriter, Verdict verdict) {
       boolean isLost = verdict != Verdict.PROVEN;
       context.getLocal(StoreClaim.class, StoreClaim::new).startLoadCount = 0;
+      StoreClaim.recordRestore(context);
       holdTimer.cancel();
       inputGate.setClosed(false);
       try {

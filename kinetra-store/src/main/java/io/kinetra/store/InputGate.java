@@ -18,6 +18,9 @@ final class InputGate {
    */
   private static final long STORE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A store that has answered some restore within this time is making progress. */
+  private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final ActorContext<?, ?> context;
   private final Runnable timeoutListener;
   private @Nullable Cancellable hold;
@@ -25,10 +28,21 @@ final class InputGate {
   private @Nullable String overdueCause;
   private boolean hasTimedOut;
   private boolean isFailing;
+  private boolean isRestoring;
+  private boolean isTimeoutPostponed;
 
   InputGate(ActorContext<?, ?> context, Runnable timeoutListener) {
     this.context = context;
     this.timeoutListener = timeoutListener;
+  }
+
+  /**
+   * Holds all messages for a restore. That may wait behind other restores when the timeout comes,
+   * which is then postponed until the next failure.
+   */
+  void closeForRestore() {
+    isRestoring = true;
+    setClosed(true);
   }
 
   boolean isStoreOverdue() {
@@ -46,6 +60,7 @@ final class InputGate {
       storeTimer = null;
       overdueCause = null;
       hasTimedOut = false;
+      isTimeoutPostponed = false;
       cancelHold();
     }
     if (!isClosed) {
@@ -73,7 +88,10 @@ final class InputGate {
     if (storeTimer != null && !hasTimedOut && cause.equals(Call.STORE_BUSY_CAUSE)) {
       storeTimer.cancel(); // The timeout is for a store that makes no progress.
       storeTimer = null;
+    } else if (isTimeoutPostponed) {
+      markTimedOut();
     }
+    isTimeoutPostponed = false;
     if (storeTimer == null) {
       storeTimer = context.schedule(STORE_TIMEOUT_NANOS, this::handleTimeout);
     }
@@ -85,6 +103,13 @@ final class InputGate {
   }
 
   private void handleTimeout() {
+    isTimeoutPostponed = isRestoring && StoreClaim.hasRecentRestore(context, PROGRESS_NANOS);
+    if (!isTimeoutPostponed) {
+      markTimedOut();
+    }
+  }
+
+  private void markTimedOut() {
     hasTimedOut = true;
     cancelHold();
     timeoutListener.run();

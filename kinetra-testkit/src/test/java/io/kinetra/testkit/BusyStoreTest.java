@@ -207,6 +207,36 @@ class BusyStoreTest {
     assertThat(actors.deadLetters).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 27", "true, 27", "false, 29"})
+  void dropsNoOneWayMessageAfterAnOutageOfADistantStore(
+      boolean isReplicated, int outageSeconds) {
+    actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
+    startCluster(
+        SimulatedCluster.builder(1, 3)
+            .setStoreLatency(Duration.ofMillis(100), Duration.ofMillis(400)));
+    long message = actors.createMessage(CREDIT);
+    for (int round = 0; round < 15; round++) {
+      actors.cluster.execute(
+          0,
+          system -> {
+            for (int index = 0; index < 2_000; index++) {
+              system.tell(actors.kind.getRef("a" + nextIndex++), message);
+            }
+          });
+      actors.cluster.runFor(Duration.ofMillis(100));
+    }
+    actors.store.isDown = true;
+    actors.runSeconds(outageSeconds);
+    actors.store.isDown = false;
+    actors.cluster.runUntil(
+        "all starts",
+        Duration.ofMinutes(1),
+        () -> startedNames.size() + actors.deadLetters.size() >= 30_000);
+    assertThat(actors.deadLetters.size()).isZero();
+    assertThat(startedNames.size()).isEqualTo(30_000);
+  }
+
   /** The store finishes 500 starts a second, and one-way messages demand 1,000. */
   @ParameterizedTest
   @CsvSource({"false", "true"})

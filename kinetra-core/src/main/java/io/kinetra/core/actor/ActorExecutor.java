@@ -38,6 +38,9 @@ public final class ActorExecutor {
   /** The scope that runs the callback of a restartable {@link Call}. */
   @Nullable Scope restartableScope;
 
+  /** When a durable actor last completed its restore on this executor. */
+  long lastRestoreNanos = Long.MIN_VALUE;
+
   /** The sampled trace of the running code; always null without a tracer. */
   @Nullable TraceParent trace;
 

@@ -189,6 +189,19 @@ public final class StoreClaim implements ActorLocal {
     return context instanceof Scope scope && scope.equals(scope.executor.restartableScope);
   }
 
+  /** Records that the store has answered the restore of {@code context}. */
+  public static void recordRestore(ActorContext<?, ?> context) {
+    if (context instanceof Activation<?, ?> activation) {
+      activation.executor.lastRestoreNanos = activation.getNanoTime();
+    }
+  }
+
+  /** Returns whether the executor of {@code context} has seen a restore in {@code periodNanos}. */
+  public static boolean hasRecentRestore(ActorContext<?, ?> context, long periodNanos) {
+    return context instanceof Activation<?, ?> activation
+        && activation.executor.lastRestoreNanos > activation.getNanoTime() - periodNanos;
+  }
+
   /** Returns the timeouts of the node that runs {@code context}, or else the defaults. */
   public static StoreTimeouts getTimeouts(ActorContext<?, ?> context) {
     return new StoreTimeouts(

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A one-way message is never refused. While starts wait for the store, its start is deferred
  * instead: its restore waits until fewer than half of the limit are unfinished, so that it starves
- * no other start.
+ * no other start. If no request has needed a start lately, it may use the whole limit.
  */
 final class StartLimiter extends DataComponent {
   /** Half of the time for which a request waits for a restore. */
@@ -53,6 +53,9 @@ final class StartLimiter extends DataComponent {
   /** Exceeds the timeout of a call to the store, and the pause before its repetition. */
   private static final long DEFERRAL_NANOS = 30_000_000_000L;
 
+  /** Half of the limit is reserved for this long after a request has needed a start. */
+  private static final long RESERVATION_NANOS = 10_000_000_000L;
+
   private static final Outcome.Refused<?> BUSY =
       new Outcome.Refused<>(Refusal.OVERLOADED, Call.STORE_BUSY_CAUSE);
 
@@ -68,6 +71,7 @@ final class StartLimiter extends DataComponent {
   private final BatchMeter restores = new BatchMeter();
   private final BatchMeter writes = new BatchMeter();
   private long saturationEndNanos = Long.MIN_VALUE;
+  private long reservationEndNanos = Long.MIN_VALUE;
   private long windowEndNanos = Long.MIN_VALUE;
   private boolean isExpiryScheduled;
   private int restoredCount;
@@ -94,6 +98,7 @@ final class StartLimiter extends DataComponent {
     if (!durableKindIds.contains(key.getKindId())) {
       return null;
     }
+    reservationEndNanos = time.getNowNanos() + RESERVATION_NANOS;
     if (isLimitReached(key)) {
       saturationEndNanos = time.getNowNanos() + SATURATION_NANOS;
       return refusal;
@@ -157,7 +162,9 @@ final class StartLimiter extends DataComponent {
   /** Returns how many deferred restores may start now. Each window has some, whatever the load. */
   int getDeferredAllowance() {
     advanceWindow();
-    long count = computeLimit(time.getNowNanos()) / 2 - startNanosByCall.size();
+    long nowNanos = time.getNowNanos();
+    long limit = computeLimit(nowNanos);
+    long count = (nowNanos < reservationEndNanos ? limit / 2 : limit) - startNanosByCall.size();
     return (int) Math.max(0, Math.max(count, MIN_LIMIT - startedDeferredCount));
   }
 
