@@ -1,10 +1,13 @@
 package io.kinetra.sim;
 
 import io.kinetra.api.ActorKind;
+import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Application;
+import io.kinetra.api.Outcome;
 import io.kinetra.api.StopReason;
 import io.kinetra.config.BadInputException;
 import io.kinetra.core.actor.ApplicationCatalog;
+import io.kinetra.core.actor.ReplicaEffects;
 import io.kinetra.core.codec.ActorKey;
 import io.kinetra.core.event.ActorEvent;
 import io.kinetra.core.event.EventSink;
@@ -164,7 +167,11 @@ final class WorkloadDriver implements NodeSoftware {
       process.getDataTrace().addListener(inputClients.getActivationListener());
     }
     workload.addTransfers(transferChecker, process.getNode()::getNowNanos);
-    workload.addAccounts(accountChecker, process.getNode()::getNowNanos, process::spendCpu);
+    workload.addAccounts(
+        accountChecker,
+        process.getNode()::getNowNanos,
+        process::spendCpu,
+        WorkloadDriver::acceptLoss);
     workloads[node] = workload;
     process.getDataTrace().addListener(createMoveListener(process.getNode()));
     if (loadStartNanos != NOT_STARTED) {
@@ -339,5 +346,18 @@ final class WorkloadDriver implements NodeSoftware {
 
   private Workload getWorkload(SimulatedProcess process) {
     return Objects.requireNonNull(workloads[process.getNode().getIndex()]);
+  }
+
+  private static void acceptLoss(
+      ActorSystem system, String kindName, String name, Runnable onDecided) {
+    system.runEffect(
+        ReplicaEffects.DECIDE_LOSS,
+        new ReplicaEffects.LossDecision(kindName, name, true),
+        outcome -> {
+          if (outcome instanceof Outcome.Ok<ReplicaEffects.DecisionResult> ok
+              && ok.value() != ReplicaEffects.DecisionResult.TAKEN) {
+            onDecided.run();
+          }
+        });
   }
 }

@@ -2,9 +2,6 @@ package io.kinetra.workload;
 
 import io.kinetra.api.ActorSystem;
 import io.kinetra.api.Outcome;
-import io.kinetra.core.actor.ReplicaEffects;
-import io.kinetra.core.actor.ReplicaEffects.DecisionResult;
-import io.kinetra.core.actor.ReplicaEffects.LossDecision;
 import io.kinetra.core.random.SeededRandom;
 import io.kinetra.scenario.AccountSpec;
 import io.kinetra.trace.WorkloadNames;
@@ -50,18 +47,27 @@ public final class AccountLoad {
   private static final List<Operation> RARE_OPERATIONS =
       List.of(Operation.STOP, Operation.THROW, Operation.THROW_AT_NEXT_START, Operation.SPEND_CPU);
 
+  /** Does what {@code cluster lost --accept} does, which the actors' API cannot. */
+  public interface LossAcceptor {
+    /** Runs {@code onDecided} once the name is no longer lost. */
+    void acceptLoss(ActorSystem system, String kindName, String name, Runnable onDecided);
+  }
+
   final AccountSpec spec;
   final AccountActors actors;
   private final AccountChecker checker;
   private final LongSupplier trueClock;
   private final LocalChecks checks;
+  private final LossAcceptor lossAcceptor;
 
   AccountLoad(
       AccountSpec spec,
       AccountChecker checker,
       LongSupplier trueClock,
       LocalChecks checks,
-      LongConsumer cpuSpender) {
+      LongConsumer cpuSpender,
+      LossAcceptor lossAcceptor) {
+    this.lossAcceptor = lossAcceptor;
     this.spec = spec;
     this.checker = checker;
     this.trueClock = trueClock;
@@ -124,15 +130,11 @@ public final class AccountLoad {
   }
 
   private void acceptLoss(ActorSystem system, Account account) {
-    system.runEffect(
-        ReplicaEffects.DECIDE_LOSS,
-        new LossDecision(actors.getKind(account).name(), actors.getRef(account).getName(), true),
-        outcome -> {
-          if (outcome instanceof Outcome.Ok<DecisionResult> ok
-              && ok.value() != DecisionResult.TAKEN) {
-            account.isRefusedAsLost = false;
-          }
-        });
+    lossAcceptor.acceptLoss(
+        system,
+        actors.getKind(account).name(),
+        actors.getRef(account).getName(),
+        () -> account.isRefusedAsLost = false);
   }
 
   long getTrueNanos() {

@@ -142,9 +142,16 @@ public final class Workload implements Application {
   }
 
   /** Like {@link #addTransfers}, for the accounts; {@code cpuSpender} is the constructor's. */
-  public void addAccounts(AccountChecker checker, LongSupplier trueClock, LongConsumer cpuSpender) {
+  public void addAccounts(
+      AccountChecker checker,
+      LongSupplier trueClock,
+      LongConsumer cpuSpender,
+      AccountLoad.LossAcceptor lossAcceptor) {
     AccountSpec spec = scenario.workload().accounts();
-    accounts = spec == null ? null : new AccountLoad(spec, checker, trueClock, checks, cpuSpender);
+    accounts =
+        spec == null
+            ? null
+            : new AccountLoad(spec, checker, trueClock, checks, cpuSpender, lossAcceptor);
   }
 
   /** The scenario must have accounts. */

@@ -17,7 +17,8 @@ class SearchCoverageTest {
   static void searchInstrumentedBuild(@TempDir Path directory) throws Exception {
     String base = Files.readString(Path.of("..", "scenarios", "search", "small.yaml"));
     try (PatchedBuild build = new PatchedBuild(PATCH, directory)) {
-      build.call("findFailure", base, 1L, LAST_SEED, Runtime.getRuntime().availableProcessors());
+      build.call(
+          "findFailure", base, 3, 50, 1L, LAST_SEED, Runtime.getRuntime().availableProcessors());
     }
   }
 
