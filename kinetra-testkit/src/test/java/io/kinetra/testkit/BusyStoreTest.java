@@ -209,8 +209,7 @@ class BusyStoreTest {
 
   @ParameterizedTest
   @CsvSource({"false, 27", "true, 27", "false, 29"})
-  void dropsNoOneWayMessageAfterAnOutageOfADistantStore(
-      boolean isReplicated, int outageSeconds) {
+  void dropsNoOneWayMessageAfterAnOutageOfADistantStore(boolean isReplicated, int outageSeconds) {
     actors.definition = isReplicated ? actors.definition.withReplication() : actors.definition;
     startCluster(
         SimulatedCluster.builder(1, 3)

@@ -108,6 +108,10 @@ final class AccountActors {
         noteEnd(account);
         throw new IllegalStateException("the start of an account fails on purpose");
       }
+      if (!checker.rollback.hasOutageBegun(load.getTrueNanos())) {
+        // This incarnation holds the latest save again.
+        account.hasDroppedSaves = false;
+      }
       if (account.isRestarted()) {
         context.scheduleAtFixedRate(
             TICK_PERIOD, (skippedCount, lateness) -> account.tickNanos = load.getTrueNanos());

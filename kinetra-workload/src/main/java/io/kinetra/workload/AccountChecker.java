@@ -77,11 +77,7 @@ public final class AccountChecker {
 
   /** Notes that a handler adds {@code entry} to a state with {@code bits}. */
   void checkHandler(Entry entry, BitSet bits, long nowNanos, Consumer<Problem> reporter) {
-    Entry cause = entry.cause;
-    if (bits.get(entry.number)
-        && !(entry.operation == Operation.CREDIT
-            && cause != null
-            && rollback.mayRepeat(cause, entry))) {
+    if (bits.get(entry.number)) {
       reporter.accept(new Problem("S12", entry.account, "applied " + entry + " twice"));
     }
     entry.firstHandledNanos = Math.min(entry.firstHandledNanos, nowNanos);

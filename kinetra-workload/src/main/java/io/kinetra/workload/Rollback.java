@@ -66,13 +66,6 @@ public final class Rollback {
         && !entry.isSavedAgain;
   }
 
-  /** Returns whether the standby may have {@code payment}, but not its first transmission. */
-  boolean mayRepeat(Entry payment, Entry credit) {
-    return (haveHostsFailed || payment.account.hasDroppedSaves)
-        && payment.firstHandledNanos <= lagNanos
-        && credit.firstHandledNanos >= lagNanos;
-  }
-
   /**
    * Returns whether a restored backup lacks {@code entry}, so that a call which began at {@code
    * startNanos} must not see it unless a loss was announced.
