@@ -14,3 +14,6 @@ The row then decides, so an actor that was running is `STATE_LOST`. A store that
 **Test.** `ReplicatedStopTest.usesNoFinalStateOnARestoredDatabase`.
 
 **Cost.** A node does not use its final states until it has read the epoch, itself or through a peer, and their names wait.
+
+**Open.** If a host crashes within seconds after an acceptance with `discard`, actors can continue unannounced from states that the backup lacks. The search found this as
+`open-failures/seed-9710000177` (a crash after 0.1 s; 11 of 16 seeds on 1d1299df) and `seed-9710000071` (after 3 s; 1 of 16). The cause is not traced.

@@ -102,3 +102,14 @@ No schedule deploys a changed kind.
 
 `AccountFailureTest` runs the open ones as expected failures. After both fixes, 200 seeds from 9130000001 with 2 to 6 nodes had three failures: 58 and 134 repeated a payment, and 15 was the short wait above.
 The trace of 134 shows the cause of `final-state-lacks-acceptance`, and 58 shrinks to a schedule like it.
+
+## Excuses that are still too broad
+
+A review found these. Two more are removed: one for a repeated payment, and one for an account that had started again before the outage.
+
+| Check | Too broad because | Repair |
+|---|---|---|
+| `Rollback.haveHostsFailed` | Any fault but a drain or a store fault excuses every account, even a delay or a fault that ended before the lag | Excuse an account only if its host failed after the lag began |
+| `AccountLoad.recordLoss` | No loss counts against S11 from a rollback to the end of the run | End that at the save deadline |
+| `hasClockStep` | One step skips all checks of payments, reminders and restarts | Add the step's length to the timeout |
+| `StoreOperator.acceptStore` | It does not call `writeRetainedSaves`, so the search never runs those writes | Call it on each member, and repeat the command after an exception |

@@ -96,3 +96,15 @@ missed `overload-answers`, with 56,022 answers. Both fail on 0.2.0 too, because 
 Also untraced: 9410000018 of `replicated --nodes 2..7` (S11), and 8420100038 of `transfers --nodes 3..12` (S12, on 0.4.0 too).
 A host whose inbound links are delayed by 1 s, after a split, broke S7 in 5 of 100 seeds, against 1 on 0.4.0; seed 8200011195 of `replicated` has that schedule.
 The conformance suite once saw no move of a durable actor for 60 s after a silent kill, on overloaded cores.
+
+1,100 seeds ran on d1966230, with `--nodes 3..20` except for `cores`, and 2..6 for `accounts`.
+
+| Scenario | Seeds | Failures |
+|---|---|---|
+| `accounts` | 200 from 9710000000 | 71, 177 (S5, [K15](../bug-k15-final-states-after-restore.md), kept here); 191 (S5, no restart; not traced, and its shrunk schedule removes the only host for good, so it is not kept) |
+| `replicated` | 300 from 9700000000 | 107 (S11, not traced, kept here) |
+| `replicated-inputs` | 100 from 9700003000 | 3076 (S12, not traced, kept here) |
+| `small`, `cores`, `transfers` | 300 from 9700001000, 100 from 9700002000, 100 from 9700004000 | None |
+
+`seed-9781000336` (S5, a reminder does not fire) begins to fail with bf548134, which changes only the workload: 7 of 12 seeds, against none on f76dd35e.
+It is probably another effect of [the slow handler on a slow node](../bug-slow-handler-on-slow-node.md).
