@@ -15,5 +15,14 @@ The row then decides, so an actor that was running is `STATE_LOST`. A store that
 
 **Cost.** A node does not use its final states until it has read the epoch, itself or through a peer, and their names wait.
 
-**Open.** If a host crashes within seconds after an acceptance with `discard`, actors can continue unannounced from states that the backup lacks. The search found this as
-`open-failures/seed-9710000177` (a crash after 0.1 s; 11 of 16 seeds on 1d1299df) and `seed-9710000071` (after 3 s; 1 of 16). The cause is not traced.
+## A crash after the acceptance
+
+**Found by** the search, as seeds 9710000071 and 9710000177 of `accounts`. A host crashed 3 s or 0.1 s after an acceptance with `discard`, and its actors continued unannounced from states that the backup lacks.
+
+**Cause.** A host copies a final state to its holders while it waits for the row, and did so with a discarded one too. A copy has no age, so a holder took it for a current one.
+
+**Fix.** A discarded state is not copied, just as `Origin.toRemnant` does not keep it. The second schedule failed 11 of 16 seeds on 1d1299df, and both now pass 64.
+
+**Test.** `AccountFailureTest.continuesFromNoDiscardedStateAfterACrash`.
+
+**Cost.** If the host loses its disk before it has compared the state with the row, nothing proves the loss, and the actor starts from the backup's row without an announcement.

@@ -101,7 +101,7 @@ The conformance suite once saw no move of a durable actor for 60 s after a silen
 
 | Scenario | Seeds | Failures |
 |---|---|---|
-| `accounts` | 200 from 9710000000 | 71, 177 (S5, [K15](../bug-k15-final-states-after-restore.md), kept here); 191 (S5, no restart; not traced, and its shrunk schedule removes the only host for good, so it is not kept) |
+| `accounts` | 200 from 9710000000 | 71, 177 (S5, [K15](../bug-k15-final-states-after-restore.md), fixed since); 191 (S5, no restart; not traced, and its shrunk schedule removes the only host for good, so it is not kept) |
 | `replicated` | 300 from 9700000000 | 107 (S11, not traced, kept here) |
 | `replicated-inputs` | 100 from 9700003000 | 3076 (S12, not traced, kept here) |
 | `small`, `cores`, `transfers` | 300 from 9700001000, 100 from 9700002000, 100 from 9700004000 | None |

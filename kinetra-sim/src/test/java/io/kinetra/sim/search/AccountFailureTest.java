@@ -31,6 +31,11 @@ class AccountFailureTest {
   }
 
   @Test
+  void continuesFromNoDiscardedStateAfterACrash() throws IOException {
+    assertThat(findViolation("crash-after-discard", "which the restored backup lacks")).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void reportsNoLossIfOneOfTwoHostsCrashesInItsStopAndAgain() throws IOException {
     assertThat(findViolation("second-crash-after-stop", "has lost its state", RARE_SEED_COUNT))

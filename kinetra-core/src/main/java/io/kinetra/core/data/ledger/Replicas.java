@@ -162,7 +162,8 @@ public final class Replicas extends DataComponent {
         origin.age() != Origin.Age.SUPERSEDED
             && acceptances.precedesAcceptance(origin.record().token());
     Replica replica = add(actor, getOwnClaimId(), 0, origin);
-    if (origin.evidence() == Origin.Evidence.FINAL) {
+    // A record has no age, so a holder would continue from a superseded one.
+    if (origin.evidence() == Origin.Evidence.FINAL && origin.age() != Origin.Age.SUPERSEDED) {
       copies.write(replica.key, origin.createInterimRecord(), replica.records);
     }
     replica.advance();
