@@ -108,3 +108,10 @@ The conformance suite once saw no move of a durable actor for 60 s after a silen
 
 `seed-9781000336` (S5, a reminder does not fire) begins to fail with bf548134, which changes only the workload: 7 of 12 seeds, against none on f76dd35e.
 It is probably another effect of [the slow handler on a slow node](../bug-slow-handler-on-slow-node.md).
+
+1,000 seeds ran on d1e4125a. The three schedules of `accounts` also fail on its parent, and are kept here. None is traced.
+
+| Scenario | Seeds | Failures |
+|---|---|---|
+| `accounts --nodes 2..6` | 600 from 9720000000 | 76 (S12, a payment is applied twice); 170, 259 (S11, crashes during a series of drains) |
+| `replicated --nodes 2..7` | 400 from 9720001000 | 1145 (P3, with stale disks on both of two nodes) |
